@@ -614,6 +614,11 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [RL11. An `fsync` did not wait for the volume's changes after its file's last one](bugs/rl11-fsync-passes-later-changes.md)
 - [W20. An `fsync` succeeds although a write to another file was lost with the primary](bugs/w20-fsync-of-another-file.md)
 - [PR7. Beside a crowd on one lock, a healthy reload dropped all of a node's locks](bugs/pr7-withdrawn-wait-counts-as-late.md)
+- [RL1r. The holder of a stale lock file read on from its cache](bugs/rl1r-stale-holder-reads-its-cache.md)
+- [BF2b. Each reload repeated a fenced process's error](bugs/bf2b-reload-repeats-an-error.md)
+- [E19. A new primary gave a lock to a later waiter](bugs/e19-new-primary-reorders-waiters.md)
+- [K49. One unanswered call made a reload drop the node's locks](bugs/k49-unanswered-call-costs-the-locks.md)
+- [TL3. A fenced holder's descriptors still wrote in its children](bugs/tl3-losers-child-writes.md)
 - [A second after a takeover, one late heartbeat failed a call](bugs/one-late-heartbeat-fails-a-call.md)
 - [SH9. A fenced descriptor still changed its file's attributes](bugs/sh9-fenced-descriptor-changes-attributes.md)
 - [ST7. Damage to a replica's index fenced that server's lock holders](bugs/st7-index-damage-takes-locks.md)

@@ -22,7 +22,8 @@ We first compared the processes' ids, but on a real node those do not rise with 
 ## Cost
 
 A restart with a summary fences each older process once, even if it lost nothing. At first every later restart did so again (case BF2). A process's own fence now shows that it has had that error.
-After a rollback, release 0.4 ignores the summary.
+After a rollback, release 0.4 ignores the summary (D1r, open). It still reads the filter, which gives one error for each lost write. Any other entry that it heeds needs a slot for each fence,
+and one that it cannot read would keep it from starting. We have tried neither.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # SH8c. Threads that share an open file description cause a false `EDEADLK`
 
-The independent test of sharing found this at 1156deb3. It is open.
+The independent test of sharing found this at 1156deb3.
 
 ## How it showed
 
@@ -15,6 +15,15 @@ The search for deadlocks took the description for a process. The kernel's reques
 We read the waiter's system call, and left the waits of descriptions out of the search, as Linux does. Case SH8c then passed.
 But the independent test of fences at 53f08a77 showed that a true deadlock of such locks now lasted, against the manual's promise. A hang is worse than a false error, so we undid that.
 
+## Fix
+
+The route knows which thread took an owner's locks on a file. If another thread waits, and the owner is not known to be a process, the primary leaves that wait out of its search. This needs version 4.
+The taker may be waiting for that very thread, which nobody can tell. So after 10 s the wait sends probes, and gets `EDEADLK` if it is still in a cycle.
+
+## Cost
+
+A true deadlock with such a wait lasts 10 s. A cycle that the taker would have ended later than that still gets `EDEADLK`.
+
 ## Test
 
-Case SH8c, as an expected failure.
+Case SH8c, and `a_cycle_that_another_thread_can_end_is_a_deadlock_only_if_it_lasts` in the engine, which also has both kinds of true deadlock.

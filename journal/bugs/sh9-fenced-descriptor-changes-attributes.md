@@ -14,7 +14,7 @@ The kernel names no handle in those requests, so they passed for calls by path.
 
 If the file has a handle that fails for the caller, the daemon reads the caller's system call, and has a prober identify its descriptor. The engine then gets the call with that handle.
 At first we guessed a directory's handle, and missed lazy descriptors. The independent test of fences at 53f08a77 showed the guess wrong both ways (cases BF3 and BF5). A prober now asks a directory with an `ioctl`, and the node leaves such a lazy descriptor's call to the mount.
-The calls of 32-bit programs, and of processes that the node may not trace, are not recognized. `fstat` changes nothing, and still succeeds.
+At first the calls of 32-bit x86 programs were not recognized (case SH9b). A call that the node cannot read now counts as one through the fenced handle, even if it gave a path. `fstat` changes nothing, and still succeeds.
 
 ## Cost
 

@@ -43,5 +43,6 @@ The lock held with 900 upgrades, and without the restart. A lock that was taken 
 The records got a new form in 0.4, and each release emptied the other's table. A thread could so lose a lock that it took between such a reload and another thread's temporary close.
 
 A daemon now converts the unfinished records of 0.3 (`an_upgrade_that_release_0_3_has_left_unfinished_is_known`). Release 0.3 cannot be taught the reverse.
-So at version 2 a stopping daemon fences the descriptors of a process that has threads and an unfinished upgrade. That costs such a process an `EIO` even if the next daemon is new.
-That half has no test, and does not cover a crash that is followed by a start of 0.3.
+So at version 2 a process with threads has a file of doubt in the runtime directory for as long as its upgrade lasts, and any next daemon fences it.
+At first only a stopping daemon raised that fence, which missed a crash that was followed by a start of 0.3. Each such upgrade now makes and removes a file, and a restart in the middle costs an `EIO` even if the next daemon is new.
+The test is `at_version_2_a_crash_during_an_upgrade_fences_a_process_with_threads`. It runs no daemon of 0.3.

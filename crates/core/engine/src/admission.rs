@@ -165,6 +165,11 @@ impl Admission {
         self.held.iter().any(|it| it.call.caller.process == process)
     }
 
+    /// Whether any call has yet to reach the engine.
+    pub fn holds_any(&self) -> bool {
+        !self.held.is_empty() || !self.admitted.is_empty()
+    }
+
     fn admit_all(&mut self, wanted: impl Fn(&Call) -> bool) {
         while let Some(at) = self.held.iter().position(|held| wanted(&held.call)) {
             self.admitted.extend(self.held.remove(at).map(|it| Admitted::Call(it.id, it.call)));

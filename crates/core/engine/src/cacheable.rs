@@ -27,6 +27,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             (trusts_clock || !confirm_within.is_zero()).then_some(generations);
     }
 
+    /// Invalidates all that local processes have cached from this shard.
+    pub fn revoke_cached(&self) {
+        self.shared.revoke_all();
+    }
+
     fn validity(&self, topics: &[Topic<'_>], until: Instant) -> Option<Validity> {
         Some(self.shared.generations.as_ref()?.validity(topics, until))
     }

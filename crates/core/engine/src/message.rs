@@ -221,6 +221,8 @@ pub(crate) enum InSession {
     /// The node's clock may stop, so it would return every file lease. Comes before each renewal until this
     /// primary has first answered. Since version 3.
     WantsNoLeases,
+    /// The requests before this one were an earlier daemon's, and must not be executed any more. Since version 4.
+    DropBefore(RequestId),
 }
 
 /// When the locks that a guarded call relies on could pass on.
@@ -405,6 +407,8 @@ pub(crate) enum ToSession {
     Queued(Vec<RequestId>),
     /// Another process wants to remove this lock file, which has not changed for long. Since version 4.
     StaleLockFile(InodeId),
+    /// The reply to [`InSession::DropBefore`]. Since version 4.
+    DroppedBefore(RequestId),
 }
 
 /// A `flock`, and the call that it keeps out.

@@ -63,6 +63,9 @@ pub enum Output {
 pub struct Drain {
     /// The process, which is closing a locked file or has exited.
     pub process: ProcessId,
+    /// A live holder's lock file is about to be removed. Each engine must first [revoke](crate::Engine::revoke_cached)
+    /// what that process could still read without meeting its fence.
+    pub follows_fence: bool,
     pub(crate) volume: VolumeId,
     pub(crate) id: RequestId,
     pub(crate) close_check: Option<CloseCheck>,

@@ -95,7 +95,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// They may be handed on only if no shard's engine gives `None`, and none runs again.
     pub fn kept_sessions(&self) -> Option<Vec<crate::KeptSession>> {
         (!self.routes.values().any(|it| it.has_change_under_lock(&self.writers, &self.shared)))
-            .then(|| self.routes.values().filter_map(|it| it.kept_session(&self.writers)).collect())
+            .then(|| {
+                self.routes
+                    .values()
+                    .filter_map(|it| it.kept_session(&self.writers, &self.shared))
+                    .collect()
+            })
     }
 
     /// Whether a local process holds a lock or a lock file, or may be about to get one. Stopping

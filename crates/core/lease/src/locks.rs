@@ -47,6 +47,7 @@ type Owner = (SessionId, LockOwner);
 
 /// A lock that is held or wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 struct OwnedLock {
     holder: Holder,
     lock: Lock,
@@ -62,6 +63,9 @@ struct OwnedLock {
     /// Its owner is known to be a process, and not an open file.
     #[serde(skip)]
     is_of_process: bool,
+    /// It is wanted by another thread than the one that took its owner's locks, so its wait keeps none of those held.
+    #[serde(skip)]
+    is_shared: bool,
 }
 
 impl OwnedLock {
@@ -73,7 +77,15 @@ impl OwnedLock {
             return Err(Errno::EINVAL);
         }
         let (is_converting, holds_another, is_of_process) = (false, false, false);
-        Ok(Self { holder, lock, is_converting, next_holder: None, holds_another, is_of_process })
+        Ok(Self {
+            holder,
+            lock,
+            is_converting,
+            next_holder: None,
+            holds_another,
+            is_of_process,
+            is_shared: false,
+        })
     }
 
     fn owner(&self) -> Owner {
@@ -297,19 +309,20 @@ impl<W: Clone + Eq> LockTable<W> {
         lock: Lock,
         token: W,
     ) -> Result<(), Errno> {
-        self.wait_holding(inode, holder, lock, false, token)
+        self.wait_holding(inode, holder, lock, (false, false), token)
     }
 
-    /// As [`Self::wait`], after [`Self::set_holding`].
+    /// As [`Self::wait`], after [`Self::set_holding`]. A wait whose owner `is_shared` with a thread that can
+    /// release its locks is part of no cycle here.
     pub fn wait_holding(
         &mut self,
         inode: InodeId,
         holder: Holder,
         lock: Lock,
-        holds_another: bool,
+        (holds_another, is_shared): (bool, bool),
         token: W,
     ) -> Result<(), Errno> {
-        let claim = OwnedLock { holds_another, ..OwnedLock::new(holder, lock)? };
+        let claim = OwnedLock { holds_another, is_shared, ..OwnedLock::new(holder, lock)? };
         if !is_flock(lock.owner) && self.would_deadlock(inode, claim) {
             return Err(Errno::EDEADLK);
         }
@@ -433,6 +446,9 @@ impl<W: Clone + Eq> LockTable<W> {
         let mut visited = BTreeSet::new();
         let mut pending = vec![(inode, claim)];
         while let Some((inode, waiting)) = pending.pop() {
+            if waiting.is_shared {
+                continue;
+            }
             for owner in blockers(self.held(inode), &waiting).map(OwnedLock::owner) {
                 if owner == claim.owner() {
                     return true;

@@ -225,10 +225,7 @@ impl Core {
         // No thread has stopped a shard that was on its way from one to another.
         kept.extend(pool.remove_rest().map(|mut shard| shard.kept_sessions()));
         common.mount.record_postponed();
-        // An unanswered request may be a close, which an old kernel would not send again.
-        if !common.mount.session().owes_answers() {
-            restart::keep_sessions(&common.runtime_dir, kept);
-        }
+        restart::keep_sessions(&common.runtime_dir, kept);
         if common.is_store_damaged.load(Relaxed) {
             std::mem::forget(common);
             return Err(Error::StoreDamaged);

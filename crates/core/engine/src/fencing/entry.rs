@@ -13,6 +13,7 @@ use crate::losses::LossNumber;
 /// An entry of the recovery table.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum RecoveryEntry {
+    /// This and [`Self::OpenedIn`] may be followed by the opener's [`ProcessId`].
     Open(Handle, FileId),
     /// Appended here as primary. A later primary can say whether it survived.
     Appended(Unconfirmed, Position),
@@ -57,6 +58,11 @@ pub(super) enum RecoveryEntry {
 
 /// No file has this number, so a [`RecoveryEntry::Told`] with it is about a whole volume.
 pub(super) const WHOLE_VOLUME: InodeId = InodeId(0);
+
+/// Nor has any these. With one of them, a fenced process has seen a read fail: through the kernel, or in the
+/// library. Release 0.4 discards such an entry.
+pub(super) const KERNEL_READS: InodeId = InodeId(u64::MAX);
+pub(super) const ALL_READS: InodeId = InodeId(u64::MAX - 1);
 
 impl RecoveryEntry {
     /// Says that a process's fence on this volume calls for no error in any other. Release 0.4 discards it.

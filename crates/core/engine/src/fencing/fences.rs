@@ -9,6 +9,7 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::entry::{ALL_READS, KERNEL_READS};
 use super::{RecoveryEntry, SUMMARY_PID, Slot, Summary, Unconfirmed, Writers};
 
 /// What a fence stops.
@@ -97,6 +98,8 @@ pub(super) struct Fences {
     unconfined: BTreeSet<(ProcessId, VolumeId)>,
     /// The others, each with the [entry](RecoveryEntry::confining) that says so.
     confined: BTreeMap<(ProcessId, VolumeId), Slot>,
+    /// The [`Scope::Process`] fences whose process has seen a read fail, each with the entry that says so.
+    seen: BTreeMap<(ProcessId, VolumeId), Slot>,
     /// How many changes this daemon has lost.
     losses: u64,
 }
@@ -223,7 +226,7 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     fn set_fence(&mut self, scope: Scope, fence: Fence) {
-        self.unconfine(scope);
+        self.clear_softening(scope);
         // The last slots are kept for the filter, the summaries, and the few entries that each volume has.
         let has_room =
             matches!(scope, Scope::Volume(_)) || self.table.free_slots() > self.table.slots() / 16;
@@ -280,7 +283,7 @@ impl<L: RecoveryTable> Writers<L> {
     pub(super) fn remove_fence(&mut self, scope: Scope) {
         self.untrack_fence(scope);
         self.remove_from_summary(scope);
-        self.unconfine(scope);
+        self.clear_softening(scope);
     }
 
     /// Records which unreported fences concern only their own volume, because their process has lost no
@@ -298,10 +301,12 @@ impl<L: RecoveryTable> Writers<L> {
         }
     }
 
-    fn unconfine(&mut self, scope: Scope) {
+    /// Clears the entries that soften a fence, before that is replaced or lifted.
+    fn clear_softening(&mut self, scope: Scope) {
         if let Scope::Process(process, volume) = scope {
-            let slot = self.fences.confined.remove(&(process, volume));
-            self.free(slot);
+            let Fences { confined, seen, .. } = &mut self.fences;
+            let slots = [confined, seen].map(|it| it.remove(&(process, volume)));
+            self.free(slots.into_iter().flatten());
         }
     }
 
@@ -334,6 +339,7 @@ impl<L: RecoveryTable> Writers<L> {
                 self.record_lost_locks(process, volume, upto);
             }
         }
+        self.fence_if_lent_by_loser(call);
         if self.fences.by_scope.is_empty() && self.evicted.is_empty() {
             return Ok(());
         }
@@ -402,11 +408,12 @@ impl<L: RecoveryTable> Writers<L> {
     pub fn note_refused(&mut self, call: &Call, role: PageCacheRole) -> Option<RefusedRead> {
         let Caller { process, recipient, .. } = call.caller;
         let volume = call.file.volume;
-        let (fence, _) = self.fences.by_scope.get_mut(&Scope::Process(process, volume))?;
+        let (fence, _) = self.fences.by_scope.get(&Scope::Process(process, volume))?;
         if matches!(call.arrival, Arrival::Logged(_)) || recipient == Recipient::Upgrade {
             return None;
         } else if role == PageCacheRole::Bypassed {
-            fence.reads = Reads::Allowed;
+            self.allow_reads(process, volume, Reads::Allowed);
+            return None;
         }
         (fence.reads == Reads::Refused).then_some(())?;
         let thread = if let Recipient::Kernel(thread) = recipient { thread } else { 0 };
@@ -424,13 +431,40 @@ impl<L: RecoveryTable> Writers<L> {
         &mut self,
         RefusedRead { thread, process, volume, is_lookup }: RefusedRead,
     ) {
-        let fence = self.fences.by_scope.get_mut(&Scope::Process(process, volume));
-        let Some((fence, _)) = fence.filter(|(it, _)| it.reads == Reads::Refused) else { return };
+        let fence = self.fences.by_scope.get(&Scope::Process(process, volume));
+        if fence.is_none_or(|(it, _)| it.reads != Reads::Refused) {
+            return;
+        }
         let threads = self.fences.refused_lookups.entry((process, volume)).or_default();
         // Of two lookups that fail on one thread, the program has seen at least one.
         if !is_lookup || !threads.insert(thread) {
-            fence.reads = Reads::RefusedInLibrary;
+            self.allow_reads(process, volume, Reads::RefusedInLibrary);
         }
+    }
+
+    /// Lets a process read again, under the next daemon too.
+    fn allow_reads(&mut self, process: ProcessId, volume: VolumeId, reads: Reads) {
+        if !self.refuses_reads(process, volume) {
+            return;
+        }
+        self.fences
+            .by_scope
+            .entry(Scope::Process(process, volume))
+            .and_modify(|it| it.0.reads = reads);
+        let inode = if reads == Reads::Allowed { ALL_READS } else { KERNEL_READS };
+        if let Some(slot) =
+            self.store_if_room(&RecoveryEntry::Told(FileId { volume, inode }, process))
+        {
+            let older = self.fences.seen.insert((process, volume), slot);
+            self.free(older);
+        }
+    }
+
+    /// Takes such an entry of an earlier daemon, after its fences and before any new loss.
+    pub(super) fn recover_seen_refusal(&mut self, process: ProcessId, mark: FileId, slot: Slot) {
+        let reads = if mark.inode == ALL_READS { Reads::Allowed } else { Reads::RefusedInLibrary };
+        self.allow_reads(process, mark.volume, reads);
+        self.free(Some(slot));
     }
 
     pub(super) fn note_reported(&mut self, scope: Scope) {

@@ -17,7 +17,7 @@ pub(crate) struct Handles {
     files: BTreeMap<Handle, (FileId, Slot)>,
     /// The slots for the files that calls are creating.
     creating: BTreeMap<Handle, Slot>,
-    /// Who opened each of those, unless that was under an earlier daemon.
+    /// Who opened each of those, unless that was under an earlier release.
     openers: FxHashMap<Handle, ProcessId>,
     /// Those whose `open` has yet to return.
     opening: FxHashSet<Handle>,
@@ -120,7 +120,7 @@ impl<L: RecoveryTable> Writers<L> {
             }
             _ => RecoveryEntry::Open(handle, file),
         };
-        self.put(&slot, &entry);
+        self.put_with(&slot, &entry, process);
         self.track_open(handle, file, slot);
         self.handles.openers.insert(handle, process);
     }
@@ -183,9 +183,11 @@ impl<L: RecoveryTable> Writers<L> {
         handle: Handle,
         file: FileId,
         id: Option<CallId>,
+        opener: Option<ProcessId>,
         slot: Slot,
     ) {
         self.track_open(handle, file, slot);
+        self.handles.openers.extend(opener.map(|it| (handle, it)));
         self.handles.earlier_opens.extend(id.map(|id| (id, handle)));
     }
 

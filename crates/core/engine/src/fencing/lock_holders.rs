@@ -534,6 +534,11 @@ impl LockHolders {
         table.losers.get(&process).copied().filter(|it| it.fenced_in != Some(volume))
     }
 
+    /// The newest handle that was open when a process last lost a lock.
+    pub(super) fn lost_upto(&self, process: ProcessId) -> Option<Handle> {
+        self.read().losers.get(&process)?.upto
+    }
+
     pub fn date_processes_by(&self, start_of: fn(ProcessId) -> Option<Instant>) {
         self.lock().start_of = Some(start_of);
     }

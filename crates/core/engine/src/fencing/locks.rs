@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use emberfs_types::{
-    Call, FileId, Handle, Instant, LockOwner, Name, PageCacheRole, ProcessId, RecoveryTable,
+    Call, FileId, Handle, Instant, LockOwner, Name, PageCacheRole, ProcessId, RecoveryTable, Task,
     VolumeId,
 };
 use serde::{Deserialize, Serialize};
@@ -24,11 +24,14 @@ pub(super) struct Locker {
     /// What `process` was before it exited, and what the lock's entry still says.
     #[serde(skip)]
     pub exited: Option<ProcessId>,
+    /// The thread that took all of the owner's locks on the file, if one did.
+    #[serde(skip)]
+    pub thread: Option<Task>,
 }
 
 impl Locker {
     pub const fn new(process: Option<ProcessId>, handle: Option<Handle>) -> Self {
-        Self { process, handle, is_own: false, owner: None, exited: None }
+        Self { process, handle, is_own: false, owner: None, exited: None, thread: None }
     }
 
     const fn of(call: &Call, owner: LockOwner, is_own: bool) -> Self {
@@ -88,7 +91,8 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Notes a lock whose entry is in `slot` already.
     pub fn track_lock(&mut self, slot: Slot, call: &Call, owner: LockOwner, is_own: bool) {
-        let locker = Locker::of(call, owner, is_own);
+        let thread = Some(call.caller.task).filter(|_| !self.has_other_taker(call, owner));
+        let locker = Locker { thread, ..Locker::of(call, owner, is_own) };
         let shareable = call.handle.filter(|_| !is_own).map(|handle| LostLock {
             handle,
             file: call.file,
@@ -205,6 +209,14 @@ impl<L: RecoveryTable> Writers<L> {
     /// Whether the owner may hold any lock on the file.
     pub fn may_hold_lock(&self, file: FileId, owner: LockOwner) -> bool {
         self.locks.by_owner.contains_key(&(file, owner))
+    }
+
+    /// Whether the owner may be an open file, one of whose locks was not taken by the caller's thread.
+    pub fn has_other_taker(&self, call: &Call, owner: LockOwner) -> bool {
+        let held = self.locks.by_owner.get(&(call.file, owner));
+        held.is_some_and(|(it, _)| {
+            it.owner.is_some() && !it.is_own && it.thread != Some(call.caller.task)
+        })
     }
 
     /// The owners whose locks on a file were taken through a handle.

@@ -6,6 +6,7 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::entry::{ALL_READS, KERNEL_READS};
 use super::{FreeSlots, LockHolders, Locker, RecoveryEntry, Slot, Writers};
 use crate::message::RequestId;
 
@@ -68,16 +69,19 @@ impl<L: RecoveryTable> Writers<L> {
         let slots = recovery_table.slots();
         let mut this = Self::new(recovery_table, free, lock_holders);
         let (mut writes, mut locks, mut fences) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut lost_locks, mut owed) = (Vec::new(), Vec::new());
+        let (mut lost_locks, mut owed, mut seen) = (Vec::new(), Vec::new(), Vec::new());
         for slot in (0..slots).rev() {
             let Some(entry) = this.table.get(slot) else { continue };
             let slot = Slot(slot);
-            let recovery_entry: RecoveryEntry = postcard::from_bytes(&entry)?;
+            let (recovery_entry, suffix) = postcard::take_from_bytes::<RecoveryEntry>(&entry)?;
+            let opener = postcard::from_bytes(suffix).ok();
             match recovery_entry {
                 _ if ShardId::of(recovery_entry.volume()) != shard => {}
-                RecoveryEntry::Open(handle, file) => this.recover_open(handle, file, None, slot),
+                RecoveryEntry::Open(handle, file) => {
+                    this.recover_open(handle, file, None, opener, slot);
+                }
                 RecoveryEntry::OpenedIn(handle, file, id) => {
-                    this.recover_open(handle, file, Some(id), slot);
+                    this.recover_open(handle, file, Some(id), opener, slot);
                 }
                 RecoveryEntry::Appended(change, position) => {
                     this.track_appended(change, position, false, Some(slot));
@@ -111,6 +115,11 @@ impl<L: RecoveryTable> Writers<L> {
                 RecoveryEntry::Told(file, process) if file.inode == super::entry::WHOLE_VOLUME => {
                     this.recover_confinement(process, file.volume, slot);
                 }
+                RecoveryEntry::Told(file, process)
+                    if [KERNEL_READS, ALL_READS].contains(&file.inode) =>
+                {
+                    seen.push((process, file, slot));
+                }
                 RecoveryEntry::Owed(..)
                 | RecoveryEntry::Told(..)
                 | RecoveryEntry::Present(..)
@@ -121,6 +130,9 @@ impl<L: RecoveryTable> Writers<L> {
         }
         this.recover_owed_errors(owed);
         this.recover_fences(fences);
+        for (process, mark, slot) in seen {
+            this.recover_seen_refusal(process, mark, slot);
+        }
         for (locker, slot) in lost_locks {
             this.track_lost_lock(locker, Some(slot));
         }

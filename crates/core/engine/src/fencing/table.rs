@@ -132,10 +132,21 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     pub(super) fn put(&mut self, slot: &Slot, recovery_entry: &RecoveryEntry) {
+        self.put_with(slot, recovery_entry, ());
+    }
+
+    /// Earlier releases ignore the `suffix`.
+    pub(super) fn put_with(
+        &mut self,
+        slot: &Slot,
+        recovery_entry: &RecoveryEntry,
+        suffix: impl serde::Serialize,
+    ) {
         let mut entry = [0; RECOVERY_ENTRY_MAX];
         self.table.entries.put(
             slot.0,
-            postcard::to_slice(recovery_entry, &mut entry).expect("an entry fits a slot"),
+            postcard::to_slice(&(recovery_entry, suffix), &mut entry)
+                .expect("an entry fits a slot"),
         );
     }
 

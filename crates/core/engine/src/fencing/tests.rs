@@ -379,6 +379,25 @@ fn a_fence_that_finds_the_table_full_outlives_restarts() {
     }
 }
 
+/// D1r. Release 0.4 takes the summary for the fence of a process that has exited, and clears it.
+#[test]
+#[should_panic(expected = "the descriptor takes a write after its error")]
+fn known_bug_a_fence_that_finds_the_table_full_outlives_a_rollback() {
+    let (writers, count) = overfill();
+    let mut table = writers.into_recovery_table();
+    for slot in 0..SLOTS {
+        if let Some(Ok(RecoveryEntry::Fence(
+            Scope::Process(ProcessId { pid: SUMMARY_PID, .. }, _),
+            _,
+        ))) = table.get(slot).map(|it| postcard::from_bytes(&it))
+        {
+            table.clear(slot);
+        }
+    }
+    let last = Call { handle: Some(Handle(count)), ..call(WRITER, 1, write()) };
+    assert!(start(table).admit(&last).is_err(), "the descriptor takes a write after its error");
+}
+
 #[test]
 fn a_fence_that_finds_the_table_full_outlives_its_mount() {
     let (mut writers, _) = overfill();

@@ -45,6 +45,10 @@ impl HotFiles {
         queue.iter().position(is_it).and_then(|at| queue.remove(at)).is_some()
     }
 
+    pub fn remove_all(&mut self, is_it: impl Fn(&Job) -> bool) {
+        self.queues.values_mut().for_each(|(_, queue)| queue.retain(|job| !is_it(job)));
+    }
+
     /// Counts a write against its file's share, and says whether that is used up.
     fn count(&mut self, job: &Job) -> bool {
         let (last, count) = self.writers.entry(job.request.inode).or_default();

@@ -20,10 +20,12 @@ use emberfs_lease::{GrantReason, Holder, LockTable};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Change, Edit, EioCause, Errno, Index, Inode, InodeId, Instant, Journal, Kind, Lock, LockMode,
-    LockOwner, NodeId, Op, PageCacheRole, Reply, SessionId, SharedArea, TIMING, Undecodable,
+    LockOwner, NodeId, Op, PageCacheRole, Premise, Reply, SessionId, SharedArea, TIMING,
+    Undecodable,
 };
 
 use super::execute::{Outcome, Urgency};
+use super::replay::{Owed, REPLAY_WAIT};
 use super::{Env, Job, Primary, Session};
 use crate::Shared;
 use crate::message::{BEHIND_WAITER, CallRequest, Grant, Probe, RequestId, Response, ToSession};
@@ -61,6 +63,8 @@ pub(super) struct Locks {
     /// When each session's waits from earlier epochs began, in nanoseconds on this node's clock. That
     /// can be before the clock started.
     earlier_waits: BTreeMap<SessionId, BTreeMap<RequestId, i128>>,
+    /// Those of them that have yet to be resent.
+    announced: BTreeSet<(SessionId, RequestId)>,
     /// See [`REGROUPING`].
     regroups_until: Instant,
     pub close_checks: super::close_checks::CloseChecks,
@@ -127,6 +131,7 @@ impl Locks {
         let began =
             |&(id, age): &(_, Duration)| (id, i128::from(now.0) - age.as_nanos().cast_signed());
         self.earlier_waits.insert(session, ages.iter().map(began).collect());
+        self.announced.extend(ages.iter().map(|it| (session, it.0)));
         self.regroups_until = now + REGROUPING;
     }
 
@@ -154,6 +159,7 @@ impl Locks {
 
     pub fn end_waits(&mut self, session: SessionId) {
         self.earlier_waits.remove(&session);
+        self.announced.retain(|it| it.0 != session);
         self.waits.retain(|_, wait| wait.job.session != session);
     }
 }
@@ -171,11 +177,20 @@ impl Primary {
         let holder = Holder { session: job.session, process: job.request.caller.process };
         let token = (job.node, job.request.request_id);
         let holds_another = job.request.is_by_holder;
-        let granted = match self.locks.table.set_holding(inode, holder, lock, holds_another) {
+        let is_shared = job.request.caller.premise == Some(Premise::SharesOwner);
+        self.locks.announced.remove(&(job.session, job.request.request_id));
+        let set =
+            if wait && lock.mode != LockMode::Unlocked && self.awaits_earlier_waits(env.shared.now)
+            {
+                Err(Errno::EAGAIN)
+            } else {
+                self.locks.table.set_holding(inode, holder, lock, holds_another)
+            };
+        let granted = match set {
             Err(Errno::EAGAIN) if wait => self
                 .locks
                 .table
-                .wait_holding(inode, holder, lock, holds_another, token)
+                .wait_holding(inode, holder, lock, (holds_another, is_shared), token)
                 .map(|()| false),
             Err(Errno::EAGAIN) if self.locks.test(inode, job.session, &lock).is_none() => {
                 Err(BEHIND_WAITER)
@@ -189,6 +204,13 @@ impl Primary {
         }
         self.locks.unsettled.insert(inode);
         self.settle_locks(env);
+    }
+
+    /// Whether a node may be about to resend a wait from the last epoch, which no other wait may overtake.
+    fn awaits_earlier_waits(&self, now: Instant) -> bool {
+        let is_unheard = |it: &Session| it.owed == Owed::Unknown && !it.refused;
+        now < self.promoted + REPLAY_WAIT
+            && (!self.locks.announced.is_empty() || self.sessions.values().any(is_unheard))
     }
 
     /// Passes a search for a deadlock on to the nodes whose `fcntl` locks keep a call waiting.
@@ -322,7 +344,10 @@ impl Primary {
     /// Records the locks that ended with a session, and grants the locks that have become free.
     pub(super) fn settle_locks<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         while let Some(&inode) = self.locks.unsettled.first() {
-            if !self.holds_lease(env) || !self.can_record_locks(inode, env) {
+            if !self.holds_lease(env)
+                || !self.can_record_locks(inode, env)
+                || self.awaits_earlier_waits(env.shared.now)
+            {
                 return env.shared.wake_soon();
             }
             if let Some((token, ..)) = self.locks.table.grant_next(inode) {

@@ -88,6 +88,8 @@ pub(super) struct Session {
     pub is_recorded_closed: bool,
     /// The calls that have been accepted and not yet answered.
     pub in_progress: BTreeSet<RequestId>,
+    /// See [`InSession::DropBefore`].
+    pub first_request: RequestId,
     pub open_files: KnownOpen,
     pub exposure: Exposure,
 }
@@ -121,6 +123,7 @@ impl Session {
             handed_on_until: Instant::NEVER,
             is_recorded_closed: false,
             in_progress,
+            first_request: 0,
             open_files: KnownOpen::default(),
             exposure: Exposure::having_missed(Some(LossNumber::default())),
         }
@@ -312,6 +315,7 @@ impl Primary {
             }
             InSession::Withdraw(tag) => self.withdraw_note((node, id), tag, env.shared),
             InSession::Cancel(request) => self.cancel(job(request), env),
+            InSession::DropBefore(first) => self.drop_before(node, first, env),
             InSession::StillOpen(check) => {
                 self.locks.close_checks.confirm(id, check);
                 self.retry_parked(env);
@@ -405,7 +409,9 @@ impl Primary {
     pub(super) fn accept<J: Journal, S: SharedArea>(&mut self, job: Job, env: &mut Env<'_, J, S>) {
         let session = self.sessions.get_mut(&job.node).expect("the caller found the session");
         let request_id = job.request.request_id;
-        if session.in_progress.contains(&request_id) {
+        if request_id < session.first_request {
+            return;
+        } else if session.in_progress.contains(&request_id) {
             return self.handle_repeated_lock(job, env);
         }
         if matches!(job.request.dedup, Dedup::Slot(slot) if slot >= SLOTS) {

@@ -10,7 +10,8 @@ use crate::{Drain, Output, Shared};
 impl Route {
     pub(super) fn begin_close_check(&self, check: CloseCheck, shared: &mut Shared) {
         let (process, volume) = (ProcessId::default(), self.volume);
-        let drain = Drain { process, volume, id: 0, close_check: Some(check) };
+        let drain =
+            Drain { process, volume, id: 0, follows_fence: false, close_check: Some(check) };
         shared.outputs.push_back(Output::Drain(drain));
     }
 

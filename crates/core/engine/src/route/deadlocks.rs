@@ -8,13 +8,16 @@
 //! A probe follows only a wait that began before it arrived, of an owner that still had the lock then. So
 //! every step is true for as long as nobody interrupts a wait. As on Linux, the threads of a process are one owner.
 //!
+//! An open file is an owner too, and one of its threads can release a lock while another waits. Nobody can tell
+//! whether it will. So such a wait counts only once it has lasted, and its cycles are left to the probes.
+//!
 //! The fair queue could close a cycle too, so a process that holds a lock overtakes waiters. Whether it has
 //! inherited one takes an inspection, which is made only for a request that a waiter may have held up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{Errno, Instant, Lock, LockOwner, Op, RecoveryTable};
+use emberfs_types::{Errno, Instant, Lock, LockOwner, Op, Premise, RecoveryTable, Version};
 
 use super::{Pending, Route};
 use crate::Shared;
@@ -23,6 +26,9 @@ use crate::message::{InSession, Probe, WaitId};
 
 /// How long a call waits before each probe of its own.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
+
+/// How long a wait is part of no deadlock, if another thread has taken its owner's locks.
+const SHARED_OWNER_WAIT: Duration = Duration::from_secs(10);
 
 /// A wait that has passed on the probes of this many origins forgets them, and so may pass one on twice.
 const ORIGINS_MAX: usize = 1024;
@@ -47,6 +53,20 @@ impl Probing {
 }
 
 impl Pending {
+    /// Marks a wait whose owner's locks another thread can release.
+    pub(super) fn note_shared_owner<L: RecoveryTable>(
+        &mut self,
+        writers: &Writers<L>,
+        shared: &Shared,
+    ) {
+        if let Op::Lock { lock, wait: true } = self.call.op
+            && shared.version >= Version::V4
+            && writers.has_other_taker(&self.call, lock.owner)
+        {
+            self.call.caller.premise = Some(Premise::SharesOwner);
+        }
+    }
+
     /// Takes a refusal for which only a waiter is to blame. Returns whether the request is to be made
     /// once more, because its process may have inherited a lock.
     pub(super) fn begin_heir_search<L: RecoveryTable>(&mut self, writers: &mut Writers<L>) -> bool {
@@ -123,7 +143,12 @@ impl Route {
                 messages.push(InSession::Call(sent.request(request_id)));
                 continue;
             }
-            let sends_probes = holders.holds_outside(sent.pending.call.caller.process, self.volume);
+            let is_shared = sent.pending.call.caller.premise == Some(Premise::SharesOwner);
+            if is_shared && now < sent.pending.arrived + SHARED_OWNER_WAIT {
+                continue;
+            }
+            let sends_probes =
+                is_shared || holders.holds_outside(sent.pending.call.caller.process, self.volume);
             if sent.probing.passed.len() >= ORIGINS_MAX {
                 sent.probing.passed.clear();
             }

@@ -1,21 +1,62 @@
 //! Hands a session that holds locks from a daemon that stops in good order to the next one.
 //!
 //! The primary sees only a pause in the renewals. If the session has expired meanwhile, the next daemon
-//! is told so, and fences the holders as any daemon would. A session is handed on only if it has no
-//! call under way and has returned its file leases, and if no change in another volume may rely on a lock.
-//! So the next daemon need not know of anything but the locks.
+//! is told so, and fences the holders as any daemon would. A session is handed on only if no call
+//! that is under way could change its locks, if it has returned its file leases, and if no change in another volume
+//! may rely on a lock. The next daemon sends no call until the primary has dropped the unanswered ones.
+//! So it need not know of anything but the locks.
 
-use emberfs_types::{Arrival, Call, Caller, FileId, Lock, LockMode, Op, RecoveryTable};
+use emberfs_types::{
+    Arrival, Call, Caller, Epoch, FileId, Lock, LockMode, Op, RecoveryTable, Version,
+};
 
-use super::Route;
 use super::barriers::is_change;
 use super::leased_writes::LeasedWrites;
 use super::session::Session;
-use crate::Shared;
+use super::{Pending, Route};
 use crate::fencing::{KeptLock, KeptLockFile, KeptSession, Slot, Writers};
+use crate::message::{InSession, RequestId};
 use crate::pending_changes::ChangeNumber;
+use crate::{Config, Shared};
+
+/// A kept session that no primary has confirmed yet.
+pub(super) struct Resumption {
+    first_request: RequestId,
+    /// The epoch whose primary has dropped the earlier requests.
+    dropped_in: Option<Epoch>,
+}
+
+impl Pending {
+    /// Whether the next daemon can go on with the locks, without knowing this call's outcome.
+    fn may_be_left(&self, config: &Config) -> bool {
+        let Call { op, file, arrival, .. } = &self.call;
+        self.id.is_some()
+            && !matches!(arrival, Arrival::Logged(_))
+            && !matches!(op, Op::Lock { .. })
+            && !config.makes_lock_file(op)
+            && config.lock_files_ended_by(file.inode, op).next().is_none()
+    }
+}
 
 impl Route {
+    /// This daemon's first request, while the primary may still execute an earlier daemon's.
+    pub(super) fn awaited_drop(&self, shared: &Shared) -> Option<RequestId> {
+        let resumption = self.resumption.as_ref().filter(|_| shared.version >= Version::V4)?;
+        (resumption.dropped_in != Some(self.epoch)).then_some(resumption.first_request)
+    }
+
+    pub(super) fn ask_for_drop(&self, shared: &mut Shared) {
+        if let Some(first) = self.awaited_drop(shared) {
+            self.tell(InSession::DropBefore(first), shared);
+        }
+    }
+
+    pub(super) fn handle_dropped(&mut self, first: RequestId) {
+        if let Some(it) = self.resumption.as_mut().filter(|it| it.first_request == first) {
+            it.dropped_in = Some(self.epoch);
+        }
+    }
+
     /// Whether a change whose outcome is open may rely on a lock in another volume. The next daemon would not
     /// know to hold that lock's release back.
     pub fn has_change_under_lock<L: RecoveryTable>(
@@ -35,10 +76,17 @@ impl Route {
     }
 
     /// The session, if it holds locks and can be handed on. The route must not be used afterwards.
-    pub fn kept_session<L: RecoveryTable>(&self, writers: &Writers<L>) -> Option<KeptSession> {
+    pub fn kept_session<L: RecoveryTable>(
+        &self,
+        writers: &Writers<L>,
+        shared: &Shared,
+    ) -> Option<KeptSession> {
         // A new primary need not have confirmed it yet, since the next daemon begins by asking for that.
         let id = self.session.id()?;
-        (!self.has_calls() && self.leased.is_empty() && self.cache.len() == 0).then_some(())?;
+        let may_leave_calls = self
+            .pending()
+            .all(|it| shared.version >= Version::V4 && it.may_be_left(&shared.config));
+        (may_leave_calls && self.leased.is_empty() && self.cache.len() == 0).then_some(())?;
         let mut locks = writers.locks_to_keep(self.volume)?;
         let lock_files = writers.lock_files_to_keep(self.volume)?;
         // One that another local process has overridden is not its holder's any more.
@@ -72,6 +120,8 @@ impl Route {
     ) {
         self.session = Session::Unconfirmed(kept.id);
         self.next_request_id = kept.next_request_id;
+        self.resumption =
+            Some(Resumption { first_request: kept.next_request_id, dropped_in: None });
         self.leased = LeasedWrites::after(kept.leased_writes);
         // The primary still has the callbacks, so it will not report again what it told the last daemon.
         self.callbacks.assume_foreign_changes();

@@ -110,8 +110,12 @@ impl Route {
         let may_have_execed = tenure.is_some_and(|it| {
             role != PageCacheRole::Bypassed || changes.has_connected_since(process, it.since)
         });
-        if (may_be_dying || may_have_execed) && changes.has_log(process) {
+        let follows_fence = id.is_none()
+            && process == ProcessId::default()
+            && call.op == crate::primary::lock_files::disowning();
+        if follows_fence || ((may_be_dying || may_have_execed) && changes.has_log(process)) {
             let drain = Drain {
+                follows_fence,
                 process,
                 volume: self.volume,
                 id: self.take_request_id(),

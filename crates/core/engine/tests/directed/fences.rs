@@ -1365,8 +1365,7 @@ fn a_second_start_during_a_takeover_does_not_hide_a_lost_leased_write() {
 }
 
 #[test]
-#[should_panic(expected = "the reload fenced the holder")]
-fn known_bug_a_reload_keeps_a_lock_while_another_process_has_a_change_unanswered() {
+fn a_reload_keeps_a_lock_while_another_process_has_a_change_unanswered() {
     let mut rig = Rig::new();
     let (holder, other) = (rig.create(D), rig.create(D));
     rig.call(holder, lock(LockOwner::Flock(holder.handle), LockMode::Exclusive)).unwrap();
@@ -1377,6 +1376,100 @@ fn known_bug_a_reload_keeps_a_lock_while_another_process_has_a_change_unanswered
     rig.reload(D);
     rig.heal();
     rig.call(holder, READ).expect("the reload fenced the holder");
+}
+
+/// K49.
+#[test]
+fn a_change_that_a_reload_left_unanswered_lands_on_no_later_one() {
+    for is_parked in [false, true] {
+        let mut rig = Rig::new();
+        let (holder, writer) = (rig.create(D), rig.create(D));
+        rig.call(holder, lock(LockOwner::Flock(holder.handle), LockMode::Exclusive)).unwrap();
+        rig.run(LONG);
+        if is_parked {
+            let reader = rig.open(C, writer.file);
+            rig.call(reader, READ).unwrap();
+        }
+        rig.delay(move |_, _, it| it.contains(if is_parked { "Recall" } else { "Call(" }));
+        let unanswered = rig.begin(writer, write("old"));
+        rig.reload(D);
+        assert_eq!(rig.answer(unanswered), None);
+        rig.heal();
+        rig.run(LONG);
+        rig.call(holder, READ).expect("the reload fenced the holder");
+        let reader = rig.open(B, writer.file);
+        assert_eq!(rig.call(reader, READ), Ok(Reply::Data("".into())));
+    }
+}
+
+/// K49b.
+#[test]
+#[should_panic(expected = "the reload fenced the holder")]
+fn known_bug_a_reload_keeps_a_lock_while_another_process_has_an_unlock_unanswered() {
+    let mut rig = Rig::new();
+    let (holder, other) = (rig.create(D), rig.create(D));
+    for it in [holder, other] {
+        rig.call(it, lock(LockOwner::Flock(it.handle), LockMode::Exclusive)).unwrap();
+    }
+    rig.lose(|from, _, message| from == D && message.contains("Unlocked"));
+    rig.begin(other, lock(LockOwner::Flock(other.handle), LockMode::Unlocked));
+    rig.reload(D);
+    rig.heal();
+    rig.call(holder, READ).expect("the reload fenced the holder");
+}
+
+/// TL3.
+#[test]
+fn a_descriptor_whose_opener_has_lost_a_lock_takes_no_write_from_a_child() {
+    for crashes in [false, true] {
+        let mut rig = Rig::new();
+        let file = rig.create(A).file;
+        let holder = rig.open(D, file);
+        let locker = Open { pid: holder.pid, ..rig.create(D) };
+        let child = Open { pid: rig.create(D).pid, ..holder };
+        rig.call(locker, crate::locks::lock(1)).unwrap();
+        rig.call(child, write("old")).unwrap();
+        rig.call(child, Op::Sync).unwrap();
+        if crashes {
+            rig.crash(D);
+        } else {
+            rig.isolate(&[D]);
+            rig.run(LONG);
+            rejoin(&mut rig);
+        }
+        assert_eq!(rig.call(child, write("stale")), Err(Errno::EIO));
+        let own = rig.replace_failed(child);
+        rig.call(own, write("new")).expect("the child itself has lost nothing");
+    }
+}
+
+/// `TL3c`. Nothing tells the node which descriptors a process has inherited.
+#[test]
+#[should_panic(expected = "the child has written")]
+fn known_bug_a_descriptor_that_a_loser_had_inherited_takes_no_write_from_its_child() {
+    let mut rig = Rig::new();
+    let (shell, holder, child) = (rig.create(D), rig.create(D), rig.create(D));
+    rig.call(holder, crate::locks::lock(1)).unwrap();
+    rig.crash(D);
+    let answer = rig.call(Open { pid: child.pid, ..shell }, write("stale"));
+    assert!(answer.is_err(), "the child has written");
+}
+
+/// `BF2b`.
+#[test]
+fn a_reload_does_not_repeat_the_error_that_a_fenced_process_has_had_for_a_read() {
+    let mut rig = Rig::new();
+    let holder = rig.create(D);
+    rig.call(holder, lock(LockOwner::Flock(holder.handle), LockMode::Exclusive)).unwrap();
+    rig.crash(D);
+    rig.call(holder, Op::Release).unwrap();
+    let top = Open { file: FileId::ROOT, handle: rig.new_handle(), ..holder };
+    assert_eq!(rig.call(top, Op::GetAttr), Err(Errno::EIO));
+    for _ in 0..2 {
+        rig.reload(D);
+        rig.call(top, Op::GetAttr).expect("the error has come again");
+    }
+    assert_eq!(rig.call(top, create("new")), Err(Errno::EIO), "its next change must still fail");
 }
 
 /// A second process must hear of a lost leased write, although its node `is_away`, or else the file is changed.

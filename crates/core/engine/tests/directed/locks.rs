@@ -602,8 +602,7 @@ fn a_takeover_keeps_the_order_of_the_waiters_for_a_lock() {
 }
 
 #[test]
-#[should_panic(expected = "a later waiter has overtaken")]
-fn known_bug_a_lock_that_is_freed_during_a_takeover_goes_to_its_first_waiter() {
+fn a_lock_that_is_freed_during_a_takeover_goes_to_its_first_waiter() {
     expect_order_of_arrival(B, [D, B, C, D], |rig| rig.lose(|from, to, _| from == A || to == A));
 }
 
@@ -663,4 +662,80 @@ fn a_withdrawn_wait_for_a_lock_costs_the_next_daemon_no_time() {
     rig.heal();
     assert_eq!(rig.finish(wait), Err(Errno::EINTR));
     assert_eq!(rig.waiting_since(D), None);
+}
+
+/// TC2.
+#[test]
+fn a_reader_stays_behind_a_waiting_writer_through_a_handover() {
+    let mut rig = Rig::new();
+    let holder = rig.create(C);
+    let shared = |owner| {
+        let Op::Lock { lock, .. } = set(LockOwner::Range(owner), LockMode::Shared) else {
+            panic!()
+        };
+        Op::Lock { lock, wait: true }
+    };
+    rig.call(holder, shared(0)).unwrap();
+    let waits = [(D, wait_for_lock(1)), (B, shared(2))].map(|(node, op)| {
+        let open = rig.open(node, holder.file);
+        let wait = rig.begin(open, op);
+        rig.run(SETTLE);
+        wait
+    });
+    rig.hand_over(A, B);
+    rig.run(SETTLE);
+    assert_eq!(waits.map(|it| rig.answer(it)), [None, None]);
+    rig.call(holder, set(LockOwner::Range(0), LockMode::Unlocked)).unwrap();
+    rig.finish(waits[0]).unwrap();
+}
+
+/// E19. The kernel gives the wait to the next daemon, which asks for the lock anew.
+#[test]
+#[should_panic(expected = "a later waiter has overtaken")]
+fn known_bug_a_waiter_keeps_its_place_through_a_restart_of_its_daemon() {
+    let mut rig = Rig::new();
+    let holder = rig.create(A);
+    rig.call(holder, lock(0)).unwrap();
+    let [first, second] = [D, B].map(|node| rig.open(node, holder.file));
+    rig.begin_mounted(first, wait_for_lock(1));
+    rig.run(SETTLE);
+    let later = rig.begin_mounted(second, wait_for_lock(2));
+    rig.crash(D);
+    rig.begin_mounted(first, wait_for_lock(1));
+    rig.run(4 * SETTLE);
+    rig.call(holder, set(LockOwner::Range(0), LockMode::Unlocked)).unwrap();
+    rig.run(SETTLE);
+    assert_eq!(rig.answer(later), None, "a later waiter has overtaken");
+}
+
+/// `SH8c`.
+#[test]
+fn a_cycle_that_another_thread_can_end_is_a_deadlock_only_if_it_lasts() {
+    let byte = |owner, mode, start| {
+        let lock = Lock { owner: LockOwner::Range(owner), mode, start, end: start, pid: 0 };
+        Op::Lock { lock, wait: mode != LockMode::Unlocked }
+    };
+    for (waiting_thread, unlocks) in [(1, false), (3, true), (3, false)] {
+        let mut rig = Rig::new();
+        let first = rig.create(D);
+        let second = rig.open(B, first.file);
+        let steps =
+            [(first, 1, 1, 0), (second, 2, 2, 1), (first, 1, waiting_thread, 1), (second, 2, 2, 0)];
+        let [.., own, other] = steps.map(|(open, owner, thread, at)| {
+            rig.task = emberfs_types::Task::Thread(thread);
+            let call = rig.begin_mounted(open, byte(owner, LockMode::Exclusive, at));
+            rig.run(SETTLE / 10);
+            call
+        });
+        if waiting_thread != 1 {
+            rig.run(5 * SETTLE);
+            assert_eq!([own, other].map(|it| rig.answer(it)), [None, None]);
+            if unlocks {
+                rig.call(first, byte(1, LockMode::Unlocked, 0)).unwrap();
+            }
+            rig.run(7 * SETTLE);
+        }
+        let answers: Vec<_> = [own, other].into_iter().filter_map(|it| rig.answer(it)).collect();
+        assert_eq!(answers, [if unlocks { Ok(Reply::Done) } else { Err(Errno::EDEADLK) }]);
+    }
 }

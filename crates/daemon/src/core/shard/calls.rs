@@ -95,15 +95,11 @@ impl Shard {
         self.engine.confine_fences();
         // Until version 3 the next daemon may be of release 0.3, which cannot read our records of upgrades.
         let may_go_back = self.common.version.get() < Version::V3;
-        let mut is_at_risk = false;
-        for (process, volume) in self.library.upgrading().filter(|_| may_go_back) {
-            is_at_risk |= self.engine.is_lock_holder(process);
-            // Another thread could take its first lock just before that close.
-            if emberfs_host::ProcStatus::has_several_threads(process.pid) {
-                self.engine.handle_doubt(process, volume);
-            }
-        }
-        let kept = self.engine.kept_sessions().filter(|_| self.library.is_settled())?;
+        let is_at_risk = (may_go_back && self.library.upgrading().any(|(it, _)| self.engine.is_lock_holder(it)))
+            // The kernel repeats its unanswered requests. Nobody would repeat the library's close.
+            || !self.library.has_handed_on_all()
+            || self.admission.holds_any();
+        let kept = self.engine.kept_sessions()?;
         Some(if is_at_risk { Vec::new() } else { kept })
     }
 
@@ -219,6 +215,9 @@ impl Shard {
         }
         let (asker, left) = (self.id, Arc::new(AtomicUsize::new(ShardId::COUNT)));
         self.common.mailboxes.tell_all(move |shard| {
+            if drain.follows_fence {
+                shard.engine.revoke_cached();
+            }
             shard.library.decline_begun_changes(drain.process);
             shard.admission.admit_process(drain.process);
             shard.hand_in_admitted();

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use emberfs_admin::Config;
 use emberfs_engine::{Inspection, LostLock};
-use emberfs_fuse::Descriptors;
+use emberfs_fuse::{Descriptors, Naming};
 use emberfs_host::{ProcStatus, Processes};
 use emberfs_types::{Call, CallId, Recipient};
 
@@ -61,8 +61,16 @@ impl Shard {
         let (shard, common) = (self.id, Arc::downgrade(&self.common));
         let mount = self.inspector.mount.clone();
         probing.push(call.caller.uid, move || {
-            let used = emberfs_fuse::descriptor_of_change(thread)
-                .map(|fd| Descriptors::of(call.caller.process.pid, &mount).only(fd));
+            let used = match emberfs_fuse::naming_of_change(thread) {
+                Naming::Descriptor(fd) => {
+                    Some(Descriptors::of(call.caller.process.pid, &mount).only(fd))
+                }
+                Naming::Path => None,
+                Naming::Unknown => {
+                    call.handle = Some(fenced);
+                    None
+                }
+            };
             if let Some(used) = used.filter(|it| it.has(call.file)) {
                 let open = used.identify(&[call.file], &mount, prober()).unwrap_or_default();
                 call.handle = open.first().map(|it| it.handle);

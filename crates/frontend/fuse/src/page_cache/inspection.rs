@@ -136,13 +136,36 @@ fn sleeping_call(tid: u32, tries: u32) -> Option<(libc::c_long, Vec<u64>)> {
     Some((number?, registers))
 }
 
-/// The descriptor through which a thread is changing a file's attributes, unless it has given a path.
-/// This can take a second.
-pub fn descriptor_of_change(tid: u32) -> Option<u32> {
+/// How a thread has named the file whose attributes it is changing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Naming {
+    /// By a path.
+    Path,
+    /// By this descriptor.
+    Descriptor(u32),
+    /// We may not trace the thread, or it has not fallen asleep.
+    Unknown,
+}
+
+/// Finds that out, which can take a second.
+pub fn naming_of_change(tid: u32) -> Naming {
+    let call = sleeping_call(tid, 5000);
+    call.map_or(Naming::Unknown, |(number, registers)| naming(number, &registers))
+}
+
+fn naming(number: libc::c_long, registers: &[u64]) -> Naming {
     const FCHMODAT2: libc::c_long = 452;
     let is_empty = |flags: u64| flags as i32 & libc::AT_EMPTY_PATH != 0;
-    let (number, registers) = sleeping_call(tid, 5000)?;
-    let &[fd, path, _, fourth, fifth, ..] = &registers[..] else { return None };
+    let &[fd, path, _, fourth, fifth, ..] = registers else { return Naming::Unknown };
+    // The same calls of a 32-bit x86 program. Of the 64-bit calls with those numbers only `lchown` changes a
+    // file, and its first argument is an address.
+    let may_be_32 = cfg!(target_arch = "x86_64") && i32::try_from(fd).is_ok();
+    let number = match number {
+        94 | 95 | 207 | 228 | 237 if may_be_32 => libc::SYS_fchmod,
+        320 | 412 if may_be_32 => libc::SYS_utimensat,
+        298 if may_be_32 => libc::SYS_fchownat,
+        other => other,
+    };
     let has_no_path = match number {
         libc::SYS_fchmod | libc::SYS_fchown | libc::SYS_fsetxattr | libc::SYS_fremovexattr => true,
         libc::SYS_utimensat => path == 0 || is_empty(fourth),
@@ -150,7 +173,7 @@ pub fn descriptor_of_change(tid: u32) -> Option<u32> {
         FCHMODAT2 => is_empty(fourth),
         _ => false,
     };
-    u32::try_from(fd as i32).ok().filter(|_| has_no_path)
+    u32::try_from(fd as i32).ok().filter(|_| has_no_path).map_or(Naming::Path, Naming::Descriptor)
 }
 
 /// Whether a thread is asleep in a rename whose target need not exist.
@@ -253,4 +276,9 @@ pub const fn ready_events(events: u32) -> u32 {
         IN | OUT => 0,
         _ => IN | OUT | (libc::POLLRDNORM | libc::POLLWRNORM) as u32,
     }
+}
+
+#[test]
+fn a_change_whose_system_call_cannot_be_read_is_not_taken_for_one_by_path() {
+    assert_eq!(naming_of_change(u32::MAX), Naming::Unknown);
 }
