@@ -315,6 +315,11 @@ impl Status {
             }
             WaitingFor::Copies(nodes) => match nodes.as_slice() {
                 [] => "The copies are electing a primary.".into(),
+                _ if copy.is_new() => format!(
+                    "A new volume starts only once all three copies are ready. It waits for {} {}.",
+                    if nodes.len() == 1 { "node" } else { "nodes" },
+                    list(nodes.iter().copied())
+                ),
                 [node] => format!(
                     "Recovery waits for node {node}. Start it, or see its own status. If its copy \
                      will never return, stop it, and run: emberfs give-up {node} {}",

@@ -12,6 +12,7 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -25,6 +26,7 @@ use emberfs_types::{
 use super::batch::{BATCH, Batch};
 use super::new_paths::{self, NOT_EMPTY};
 use crate::cluster::{Cluster, wait_for, with_retries};
+use crate::survey::Survey;
 use crate::{list, node_id};
 
 #[derive(Args)]
@@ -292,7 +294,8 @@ fn unstarted(
     // A top directory has no time until it is first changed.
     let is_started =
         |top: Metadata| top.ino() == FileId::root_of(volume).number() && top.ctime() != 0;
-    if fs::metadata(path).ok().is_none_or(is_started) {
+    let has_started = fs::metadata(path).ok().map(is_started);
+    if has_started == Some(true) {
         return Ok(None);
     }
     let placement = cluster.placement(volume)?;
@@ -300,6 +303,9 @@ fn unstarted(
     let junction = cluster.junction(parent.volume, volume)?;
     if let Some(begun) = junction.filter(|it| it.stage == JunctionStage::Creating) {
         return Ok(Some((begun.ownership, placement)));
+    }
+    if has_started.is_none() {
+        return Ok(None);
     }
     // Nothing shows that the directory under it is empty, unless the nodes have just started it.
     let top = || fs::metadata(path).ok().filter(|it| it.ino() == FileId::root_of(volume).number());
@@ -376,13 +382,44 @@ fn ancestor(dir: &Path) -> Result<Ancestor> {
     })
 }
 
+/// Says which nodes a volume that has not started is waiting for.
+fn describe_wait(cluster: &Cluster, placement: &Placement) -> String {
+    let Placement { path, copies, .. } = placement;
+    let unready = cluster.members().and_then(|mut members| {
+        members.retain(|it| copies.contains(&it.node));
+        let survey = Survey::take(&cluster.config, &members)?;
+        let why = |&node: &NodeId| match survey.of(node)? {
+            Ok(summary) if summary.reaches_map() => None,
+            Ok(_) => Some(format!("Node {node} does not reach the map")),
+            Err(_) => Some(format!("Node {node} does not answer")),
+        };
+        Ok(copies.iter().filter_map(why).collect::<Vec<_>>().join(". "))
+    });
+    let why = unready.ok().filter(|it| !it.is_empty());
+    format!(
+        "{path} is in the map, but starts only once its copies on nodes {} are all ready. {}",
+        list(copies),
+        why.as_deref().unwrap_or("See `emberfs status` on those")
+    )
+}
+
 /// Waits for a volume to answer, gives its top the owner and mode of what it covers, and describes it.
 fn finish(cluster: &Cluster, ownership: Ownership, placement: &Placement) -> Result<String> {
     let (path, root) = (cluster.path(&placement.path), FileId::root_of(placement.volume));
-    let answers = || fs::metadata(&path).ok().filter(|found| found.ino() == root.number());
+    let mut explain_at = Some(Instant::now() + Duration::from_secs(2));
+    let answers = || {
+        let top = fs::metadata(&path).ok().filter(|found| found.ino() == root.number());
+        if top.is_none() && explain_at.take_if(|at| *at <= Instant::now()).is_some() {
+            eprintln!("{}.", describe_wait(cluster, placement));
+        }
+        top
+    };
     wait_for("the new volume to answer", answers).with_context(|| {
-        let (path, nodes) = (&placement.path, list(&placement.copies));
-        format!("{path} is in the map, but are the nodes {nodes} all up?")
+        format!(
+            "{}. When all are up, repeat this command with --resume. To choose other nodes, \
+             first run `emberfs volume remove --destroy-files` on it",
+            describe_wait(cluster, placement)
+        )
     })?;
     let (parent, _) = placement.junction.as_ref().context("it covers no directory")?;
     (cluster.administer(root, AdminOp::Start(ownership))?)

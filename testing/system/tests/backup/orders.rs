@@ -55,14 +55,15 @@ fn an_order_can_use_neither_the_files_nor_the_role_of_the_node_that_takes_it() {
 
 #[test]
 fn an_old_order_on_a_node_that_is_cut_off_does_not_make_a_new_volume_look_removed() {
-    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (cluster, repo) = (healthy(builder().nodes(4)), Repo::in_directory());
     let mount = cluster.mount(1);
     deliver(&mount.join("older"), b"mail").unwrap();
     cluster.wait_until_healthy().unwrap();
     let taker = u32::try_from(repo.run(&mount)["node"].as_u64().unwrap()).unwrap();
     let new = cluster.mount(if taker == 1 { 2 } else { 1 }).join("new");
     cluster.cut(taker, None, Direction::Both).unwrap();
-    cluster.emberfs(&[&"volume", &"create", &new]).unwrap();
+    let replicas = if taker == 3 { "2,4" } else { "3,4" };
+    cluster.emberfs(&[&"volume", &"create", &new, &"--replicas", &replicas]).unwrap();
     deliver(&new.join("message"), b"mail").unwrap();
     repo.run(&new);
 

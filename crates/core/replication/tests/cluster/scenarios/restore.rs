@@ -152,11 +152,11 @@ fn a_primary_whose_clock_may_stop_confirms_a_restored_snapshot_only_after_a_new_
 fn a_snapshot_from_before_a_volumes_first_start_does_not_start_it_again() {
     let mut world = World::unstarted(1, Setup::default());
     let backup = world.map.clone();
-    world.start(A);
-    world.start(B);
+    world.each(World::start);
     world.run(ms(1000));
-    world.crash(A);
+    world.each(World::crash);
     world.replace_disk(B, world.empty_disk());
+    world.replace_disk(C, world.empty_disk());
     world.restore_snapshot(&backup);
     world.start(B);
     world.start(C);
@@ -164,7 +164,6 @@ fn a_snapshot_from_before_a_volumes_first_start_does_not_start_it_again() {
     assert_eq!(status(&world, C).waiting_for, Some(WaitingFor::Confirmation));
     world.each(World::start);
     world.confirm_map();
-    // `C` never had the volume, and cannot tell that from having lost it as `B` has.
     expect_no_primary(&mut world);
     assert!(world.accept_loss(C, V));
     expect_primary(&mut world, &[A], ms(1000));
