@@ -36,3 +36,9 @@ A `volume move` took about three times as long with 40 to 60 ms. By the code, a 
 The new timing made seed 18 of the simulator's `--packs` refill a disk with 17 MB in chunks of 4 KiB. That alone took 18.4 of the 20 s that a recovery may take. If an import is still under way then, the limit is now twice the time of its jobs.
 
 The simulator's `damage_journals` stays as it is. Its seed 71032257 is not this bug: there the damage was reported, and the only sound record was on a replaced copy, which cannot offer records.
+
+## What remains (S9r)
+
+`known_bug_damage_to_a_confirmed_record_and_to_all_that_follows_it_is_reported` shows it, and no change to recovery can fix it. A power cut may leave any bytes in the pages of an unfinished flush (R3).
+So the damaged journal equals one whose node lost power before it confirmed the record. To report the first is to demand `accept-loss` after an ordinary power cut.
+A third flush to another place would only add one page to those that must be damaged. Evidence on another machine is the third copy, which this fault assumes to be behind, as U5 does.

@@ -507,6 +507,19 @@ fn damage_to_a_flush_just_before_a_crash_is_reported() {
     }
 }
 
+/// S9r.
+#[test]
+#[should_panic(expected = "taken for a crash")]
+fn known_bug_damage_to_a_confirmed_record_and_to_all_that_follows_it_is_reported() {
+    let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+    assert!(append(&mut log, 0, 1, 100));
+    settle(&mut log);
+    let mut disk = log.medium().crashed(1);
+    let record = record_places(disk.clone())[0].body_offset.unwrap();
+    (record..record + 3 * PAGE).for_each(|offset| disk.damage(offset));
+    assert!(read_journal(disk).unwrap().damage.is_some(), "taken for a crash");
+}
+
 #[test]
 fn damage_to_a_record_that_was_copied_forward_last_is_reported() {
     let (mut log, ..) = open(SimMedium::new(SIZE), 1);
