@@ -350,6 +350,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [U6. After a pause of a whole node, `sendfile` gives tens of thousands of stale blocks](bugs/u6-stale-blocks-after-pause.md)
 - [U7. A daemon that restarts while etcd is down serves nothing](bugs/u7-restart-without-etcd.md)
 - [U8. A primary that dies just after `volume create` leaves the volume waiting for the operator](bugs/u8-primary-dies-after-create.md)
+- [K36. One lost disk or node stopped a new volume](bugs/k36-new-volume-with-two-copies.md)
 - [U9. Mail fell 10 s behind beside 200 heavy writers](bugs/u9-mail-behind-heavy-writers.md)
 - [U10. Any user can keep a node from starting by filling `/dev/shm`](bugs/u10-full-dev-shm.md)
 - [U11. `status` says healthy while an interrupted command keeps a directory failing](bugs/u11-status-hides-closed-directory.md)
@@ -513,6 +514,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [A handover dropped the replies to committed writes](bugs/handover-drops-committed-replies.md)
 - [ST1. A node made a copy beneath the mount point of a missing disk](bugs/st1-copy-under-the-mount-point.md)
 - [CO1. A give-up outlasted the node's return, and let an old disk win](bugs/co1-give-up-outlasts-return.md)
+- [CO1r. A node that had not heard of a give-up confirmed writes with the given-up node](bugs/co1r-give-up-unheard.md)
+- [RC5 and AH5b. A node withdrew its give-up without its copies](bugs/rc5-return-without-copies.md)
 - [C5 at version 2. A change outlasted its lock until `finalize`](bugs/c5-guest-refuses-a-deadline.md)
 - [O1 closed. A cluster of release 0.2 ran without an id](bugs/o1-no-service-without-an-id.md)
 - [CM1. `ok-to-stop` said yes although no other copy could reach etcd](bugs/cm1-ok-to-stop-without-the-map.md)

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
+use emberfs_admin::summary::Summary;
 use emberfs_admin::{self as admin, Request};
 use emberfs_types::{Member, MemberState, NodeId, Placement, Version};
 
@@ -285,11 +286,64 @@ impl GiveUp {
                 "{exposure}\nWait for them to catch up. If they cannot, see \"A lost site\" in the runbook"
             );
         }
+        let shared = volumes.iter().filter(|it| it.copies.iter().any(|node| lost.contains(node)));
+        let holders: BTreeSet<_> = shared.flat_map(|it| &it.copies).collect();
+        let is_peer = |it: &&Member| {
+            holders.contains(&it.node)
+                && !lost.contains(&it.node)
+                && !it.is_given_up
+                && it.state != MemberState::Forgotten
+        };
+        let peers: Vec<_> = members.iter().filter(is_peer).cloned().collect();
+        expect_of_all(&peers, &survey, Summary::reaches_map)?;
+        let mut stored = Vec::new();
         for member in members.iter().filter(|it| lost.contains(&it.node) && !it.is_given_up) {
             let given_up = Member { is_given_up: true, ..member.clone() }.replacing(Some(member));
             store_member(&*cluster.map, &given_up)
                 .context("only some of the nodes have been given up; run the command again")?;
+            stored.push(given_up);
         }
-        Ok(())
+        let outcome = await_bars(cluster, &peers, &lost);
+        for member in stored.iter().filter(|_| outcome.is_err()) {
+            let withdrawn = Member { is_given_up: false, ..member.clone() }.replacing(Some(member));
+            store_member(&*cluster.map, &withdrawn)
+                .context("not every node has heard of the give-up; run the command again")?;
+        }
+        outcome
     }
+}
+
+/// Waits until the `peers` refuse the copies on the `lost` nodes. One that did not could confirm writes
+/// with such a copy, and a later recovery would not wait for it.
+fn await_bars(cluster: &Cluster, peers: &[Member], lost: &BTreeSet<NodeId>) -> Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(10);
+    // Release 0.4 refuses nobody.
+    let has_heard = |it: &Summary| {
+        it.barred.as_ref().is_none_or(|barred| lost.iter().all(|node| barred.contains(node)))
+    };
+    loop {
+        let outcome = expect_of_all(peers, &Survey::take(&cluster.config, peers)?, has_heard);
+        if outcome.is_ok() || Instant::now() >= deadline {
+            return outcome;
+        }
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Fails unless every peer has answered, with a summary which shows that it hears of give-ups.
+fn expect_of_all(
+    peers: &[Member],
+    survey: &Survey,
+    hears: impl Fn(&Summary) -> bool,
+) -> Result<()> {
+    let nodes = peers.iter().map(|it| it.node);
+    let deaf: Vec<_> =
+        nodes.filter(|&it| !matches!(survey.of(it), Some(Ok(it)) if hears(it))).collect();
+    ensure!(
+        deaf.is_empty(),
+        "nodes {} must hear of the give-up, but do not answer or do not reach the map. \
+         Repair that first. To end an outage now, give the nodes up by their numbers",
+        list(&deaf)
+    );
+    Ok(())
 }

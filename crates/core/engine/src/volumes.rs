@@ -196,6 +196,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.settle();
     }
 
+    /// See [`emberfs_replication::Replicator::set_barred`].
+    pub fn set_barred(&mut self, nodes: Vec<NodeId>) {
+        self.replicator.set_barred(nodes);
+    }
+
     /// See [`emberfs_replication::Replicator::set_unheard`].
     pub fn set_unheard(&mut self, nodes: Vec<NodeId>) {
         self.replicator.set_unheard(self.shared.now, nodes);

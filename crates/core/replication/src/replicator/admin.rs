@@ -148,6 +148,13 @@ impl<J: Journal> Replicator<J> {
         }
     }
 
+    /// Names the nodes that the map has as given up, which may include this one. A recovery does not wait
+    /// for their copies, so those must confirm nothing (R13). The nodes are still served as clients.
+    pub fn set_barred(&mut self, mut nodes: Vec<NodeId>) {
+        nodes.sort_unstable();
+        self.cx.barred = nodes;
+    }
+
     /// The operator lets a volume go on without any write after `best` (R17). Returns false, and
     /// does nothing, unless that is the [`Loss`](crate::Loss) which the volume now waits for.
     pub fn accept_loss(&mut self, now: Instant, volume: VolumeId, best: Position) -> bool {

@@ -20,7 +20,7 @@ impl<J: Journal> Replicator<J> {
     /// Takes a message from another node.
     pub fn handle_message(&mut self, now: Instant, from: NodeId, message: Message) {
         self.cx.set_time(now);
-        if self.is_absent {
+        if self.is_absent || self.cx.is_barred_from(from) {
             return;
         }
         let link = self.cx.links.entry(from).or_default();

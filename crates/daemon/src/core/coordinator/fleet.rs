@@ -62,6 +62,11 @@ impl Members {
         self.fleet.state(node) == Some(MemberState::Forgotten)
     }
 
+    /// The nodes that the map has as given up, as far as this one has heard.
+    pub fn given_up(&self) -> Vec<NodeId> {
+        self.by_node.values().filter(|it| it.is_given_up).map(|it| it.node).collect()
+    }
+
     /// Those of a node's volumes that have two copies in one rack or site.
     pub fn shared_racks(&self, node: NodeId, placements: &[Placement]) -> Vec<VolumeId> {
         let shares = |copies: &[NodeId]| {
@@ -90,8 +95,10 @@ impl Coordinator {
         }
         self.report_unheard();
         let term = LeaseTerm::of_cluster(self.members.by_node.values());
+        let given_up = self.members.given_up();
         self.common.mailboxes.tell_all(move |shard| {
             shard.engine().set_lease_term(term);
+            shard.engine().set_barred(given_up.clone());
         });
         self.common.mailboxes.configure_links(move |net| {
             for member in members {
@@ -99,9 +106,7 @@ impl Coordinator {
                     net.introduce(member.node, &member.address);
                 }
                 // A forgotten node is barred, whether or not its certificate has been revoked.
-                // A node that returns must confirm nothing while the map has it as given up (R13).
-                let is_barred = member.state == MemberState::Forgotten || member.is_given_up;
-                net.bar(member.node, is_barred, now());
+                net.bar(member.node, member.state == MemberState::Forgotten, now());
             }
         });
     }
@@ -178,11 +183,8 @@ impl Coordinator {
         }
         self.members.ask_peers_at = now + REREAD_INTERVAL;
         let me = self.about.config.node;
-        let given_up = self.members.by_node.values().filter(|it| it.is_given_up);
-        let barred: Vec<_> = given_up
-            .map(|it| it.node)
-            .filter(|&it| it != me && !self.members.is_forgotten(it))
-            .collect();
+        let mut barred = self.members.given_up();
+        barred.retain(|&it| !self.members.is_forgotten(it));
         if !barred.is_empty() {
             for peer in
                 self.members.expected_beside(me).filter(|it| *it != me && !barred.contains(it))

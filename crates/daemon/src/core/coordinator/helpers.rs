@@ -56,19 +56,24 @@ impl Resolver {
 }
 
 /// Answers each query with the node's [`Summary`].
-pub struct Responder(SyncSender<(Query, BTreeSet<NodeId>)>);
+pub struct Responder(SyncSender<(Query, BTreeSet<NodeId>, Vec<NodeId>)>);
 
 impl Responder {
     pub fn start(coordinator: Mailbox<Notice>, store: Snapshots) -> io::Result<Self> {
-        let (queries, waiting) = mpsc::sync_channel::<(Query, _)>(QUERIES_MAX);
+        let (queries, waiting) = mpsc::sync_channel::<(Query, _, _)>(QUERIES_MAX);
         thread::Builder::new().name("queries".into()).spawn(move || {
-            for (query, silent_peers) in waiting {
+            for (query, silent_peers, barred) in waiting {
+                let barred = Some(barred);
                 let (reply, outcome) = mpsc::sync_channel(1);
                 coordinator.post(Notice::Admin(Request::Status, reply));
                 if let Ok(Ok(Response::Status(status))) = outcome.recv()
                     && let erased_through = Vec::from_iter(store.erased_through())
-                    && let summary =
-                        (Summary { erased_through, silent_peers, ..Summary::from(&*status) })
+                    && let summary = (Summary {
+                        erased_through,
+                        silent_peers,
+                        barred,
+                        ..Summary::from(&*status)
+                    })
                     && let Ok(summary) = serde_json::to_vec(&summary)
                 {
                     _ = query.answer(&summary);
@@ -78,8 +83,8 @@ impl Responder {
         Ok(Self(queries))
     }
 
-    pub fn answer(&self, query: Query, silent_peers: BTreeSet<NodeId>) {
-        _ = self.0.try_send((query, silent_peers));
+    pub fn answer(&self, query: Query, silent_peers: BTreeSet<NodeId>, barred: Vec<NodeId>) {
+        _ = self.0.try_send((query, silent_peers, barred));
     }
 }
 

@@ -263,7 +263,7 @@ impl Coordinator {
             }
             Notice::Query(query) => {
                 let silent_peers = self.probe_peers();
-                self.responder.answer(query, silent_peers);
+                self.responder.answer(query, silent_peers, self.members.given_up());
             }
             Notice::AskMap(request) => self.ask_map(request),
             Notice::Remember(entry) => self.map.remember(*entry),

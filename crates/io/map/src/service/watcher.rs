@@ -75,7 +75,7 @@ impl Shared {
         }
     }
 
-    /// The peers of a given-up node refuse it until it has done this, so that every later recovery waits for it (R13).
+    /// The peers of a given-up node refuse its copies until it has done this, so that every later recovery waits for it (R13).
     fn withdraw_give_up(&self) {
         const RETRY_AFTER: Duration = Duration::from_secs(1);
         if self.lock().withdraw_at.take_if(|at| *at <= Instant::now()).is_none() {
@@ -131,7 +131,9 @@ impl Shared {
             }
         }
         self.known.keep_members(&mut members);
-        if members.iter().any(|it| it.node == self.node && it.is_given_up) {
+        // A node that does without its copies has not returned, since no recovery could hear them.
+        let is_given_up = members.iter().any(|it| it.node == self.node && it.is_given_up);
+        if is_given_up && !self.known.lacks_journal {
             self.lock().withdraw_at = Some(Instant::now());
         }
         if !members.is_empty() && self.members.send(members).is_ok() {

@@ -503,33 +503,54 @@ fn a_log_that_has_lost_the_first_two_records_of_an_epoch_refuses_a_deposed_prima
 }
 
 #[test]
-fn a_copy_that_saw_its_volume_made_takes_part_in_a_takeover_without_having_followed() {
-    for saw_creation in [true, false] {
+fn a_volume_that_has_been_served_outlives_its_primary_however_early_a_replica_was_cut_off() {
+    let mut served = 0;
+    for micros in (0..40_000).step_by(200) {
         let mut world = World::unstarted(1, Setup::default());
-        world.cuts.extend([(A, C), (C, A)]);
         world.each(World::start);
-        if saw_creation {
-            world.act(C, |core, _| core.note_creation(V));
-        }
+        world.run(ms(micros) / 1000);
+        world.isolate(C);
         world.run(ms(1000));
-        assert_eq!(world.primary(V), Some(A));
-        world.crash(A);
-        world.run(LEASE_TERM + ms(1000));
-        // A copy that may have had an earlier life cannot stand in for the dead one.
-        assert_eq!(world.primary(V), saw_creation.then_some(B));
+        if world.primary(V).is_some() {
+            served += 1;
+            world.crash(A);
+        }
+        world.cuts.clear();
+        expect_primary(&mut world, &[A, B, C], LEASE_TERM + ms(1000));
     }
+    assert!((1..200).contains(&served), "the cuts must span the start: {served}");
 }
 
 #[test]
-#[should_panic(expected = "a primary in time")]
-fn known_bug_a_copy_that_was_down_when_its_volume_was_made_cannot_stand_in_for_the_primary() {
+fn a_new_volume_waits_for_its_third_copy_even_if_that_is_given_up() {
     let mut world = World::unstarted(1, Setup::default());
     world.start(A);
     world.start(B);
     world.run(ms(1000));
-    world.crash(A);
+    world.act(A, |core, now| core.give_up_on(now, C));
+    world.run(ms(20_000));
+    assert_eq!(world.primary(V), None);
+    assert!(status(&world, A).is_new());
+    assert_eq!(status(&world, A).waiting_for, Some(WaitingFor::Copies(vec![C])));
     world.start(C);
-    expect_primary(&mut world, &[B], ms(20_000));
+    expect_primary(&mut world, &[A], ms(1000));
+    world.crash(A);
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(1000));
+}
+
+#[test]
+fn a_given_up_copy_confirms_nothing_if_either_side_knows_of_that() {
+    for informed in [A, B] {
+        let mut world = running();
+        world.crash(C);
+        world.act(informed, |core, _| core.set_barred(vec![B]));
+        world.run(ms(100));
+        let committed = status(&world, A).committed;
+        world.run(ms(10_000));
+        assert_eq!(status(&world, A).committed, committed);
+        world.act(informed, |core, _| core.set_barred(Vec::new()));
+        expect_primary(&mut world, &[A, B], ms(2000));
+    }
 }
 
 #[test]
