@@ -132,16 +132,7 @@ impl World {
             world.is_whole()
                 && world.nodes().all(|node| Some(node) == gone || world.is_repaired(node))
         };
-        let hope = "every volume is served and every copy has caught up";
-        if let Err(failure) = self.wait_until(hope, has_recovered) {
-            // Only an import that is still under way, and needs that many jobs, gets more time.
-            let mut copies = self.map.placements.iter().flat_map(|it| self.copies(it.volume));
-            if copies.all(|it| it.importing_from.is_none()) {
-                return Err(failure);
-            }
-            let more = (2 * self.longest_import()).saturating_sub(PROGRESS_TIMEOUT);
-            self.wait_up_to(more, hope, has_recovered)?;
-        }
+        self.wait_until("every volume is served and every copy has caught up", has_recovered)?;
         if self.is_planning {
             self.await_rebuilds(gone)?;
             self.wait_until("the last move has ended", has_recovered)?;
