@@ -167,9 +167,7 @@ fn the_lease_term_changes_under_load_and_outlasts_the_node_that_set_it() {
     wait_for_lease(0.5..1.0);
     wait_for("a read", || fs::read(cluster.mount(2).join("0/mail")).ok()).unwrap();
     cluster.kill(1).unwrap();
-    // The command looks at the mount, whose volume is being taken over.
-    let said = wait_for("the term", || run(&cluster, "lease-term @2").ok()).unwrap();
-    assert_eq!(said.trim(), "The lease term is 1 s.");
+    assert_eq!(run(&cluster, "lease-term @2").unwrap().trim(), "The lease term is 1 s.");
 }
 
 #[test]
