@@ -27,3 +27,7 @@ A running backup of an earlier volume with the very same top is still judged by 
 ## Test
 
 `a_backup_that_its_primary_dates_later…`, `an_erasure_counts_for_another_volumes_running_backup…` and `a_full_backup_whose_trash_has…`.
+
+## Why the rest of NT1r stays
+
+If all three clocks are late by the same time, the repository is the one that a sound site would have written that much earlier. No restore can tell the two apart. `known_bug_a_backup_by_three_late_clocks…` shows it.

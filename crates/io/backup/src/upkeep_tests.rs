@@ -143,3 +143,14 @@ fn known_bug_a_backup_that_release_0_4_has_pruned_is_not_missed() {
     }
     assert_eq!(site.bad_backups(), [], "it is taken for lost");
 }
+
+#[test]
+#[should_panic(expected = "it passes")]
+fn known_bug_a_backup_by_three_late_clocks_does_not_pass_for_an_earlier_time() {
+    // This machine's clock stands for all three, and is two hours late.
+    let (site, [backup]) = Site::with_backups();
+    let before = backup.time() + chrono::TimeDelta::hours(1);
+    let plan = site.repository.plan_restore(b"/", Some(before)).unwrap();
+    let checked = plan.check(&site.dir.path().join("into"), crate::RestoreOptions::default());
+    assert!(checked.is_err(), "it passes");
+}
