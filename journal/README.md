@@ -608,6 +608,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [LI2r, J5, J6. Three suspected bugs of the library](bugs/li2r-suspects-in-the-library.md)
 - [TL4. A cut during an expunge mangled another message of an mbox](bugs/tl4-cut-mangles-mbox.md)
 - [BM7. A slow `open` can miss a removed file](bugs/bm7-open-misses-a-removed-file.md)
+- [LB2b, LB2c. Two more differences from tmpfs](bugs/lb2b-directory-gains-a-flag.md)
 - [RL6. A lock file outlasted its maker's exit](bugs/rl6-lock-file-outlasts-exit.md)
 - [RL5. Under the library, `fallocate` ignored `O_SYNC`](bugs/rl5-fallocate-ignores-o-sync.md)
 - [RL1. A lock file that its live maker had forgotten stayed for good](bugs/rl1-forgotten-lock-file.md)

@@ -11,6 +11,8 @@ Right, for each variant:
   tell     An `fsync` covers all bytes before an offset that `lseek` has given, while another thread writes.
   sendfile A handler that runs once a pipe has the data finds the source's offset advanced, and can set it.
   poll     `poll` gives `POLLNVAL` for each number that the program has not opened.
+  flags    A directory has the same flags after its upgrade.
+  ofd      `lockf` with `F_TEST` finds the process's own open-file-description lock. Its control uses tmpfs.
 The control makes the same calls on the bare mount.
 """
 
@@ -25,8 +27,9 @@ def case():
     cluster = rig.Dev("--clock-runs-through-pauses=true")
     cluster.volume("v")
     rig.must(f"cc -O1 -pthread -o program {SOURCE}")
+    top = rig.WORK if rig.CONTROL and rig.VARIANT == "ofd" else f"{cluster.mount(1)}/v"
     code, said = rig.run(
-        f"ulimit -c 0; ./program {rig.VARIANT or 'jump'} {cluster.mount(1)}/v",
+        f"ulimit -c 0; ./program {rig.VARIANT or 'jump'} {top}",
         limit=120,
         env={} if rig.CONTROL else rig.LIBRARY | {"RUST_BACKTRACE": "0"},
     )

@@ -154,7 +154,7 @@ pub fn upgrade_file_after(lazy: &Lazy, first: impl FnOnce(BorrowedFd)) -> Result
     lazy.await_offset().ok_or(Errno::EIO)?;
     let open = || {
         if lazy.is_directory() {
-            open_directory(lazy, OFlags::DIRECTORY | status_flags(lazy))
+            open_directory(lazy, status_flags(lazy))
         } else {
             open_real_file(lazy.process, lazy)
         }
@@ -261,12 +261,13 @@ fn open_directory(lazy: &Lazy, flags: OFlags) -> Result<OwnedFd, Errno> {
             was_asked = true;
             conclude(reply.outcome, |outcome| {
                 let Outcome::Data(len) = outcome else { return None };
-                if len as usize >= rest {
+                if len as usize + 1 >= rest {
                     return Some(Err(Errno::ENAMETOOLONG));
                 }
                 let end = prefix + len as usize;
                 reply.waiter.read(0, &mut path[prefix..end]);
-                path[end] = 0;
+                // The slash finds only a directory. `O_DIRECTORY` would too, but would show in `F_GETFL`.
+                path[end..end + 2].copy_from_slice(b"/\0");
                 Some(Ok(()))
             })
         });
@@ -291,7 +292,8 @@ fn open_directory(lazy: &Lazy, flags: OFlags) -> Result<OwnedFd, Errno> {
         match open(path, flags | OFlags::CLOEXEC, Mode::empty()) {
             Ok(real) if is_on(real.as_fd(), key.mount.device, file.number()) => {
                 // A removed directory has a reserved name, which the kernel drops at its next lookup.
-                if path.to_bytes().ends_with(&Probe::Upgrade { file, open: lazy.open() }.name()) {
+                let bare = &path.to_bytes()[..path.count_bytes() - 1];
+                if bare.ends_with(&Probe::Upgrade { file, open: lazy.open() }.name()) {
                     let _ = open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
                 }
                 return Ok(real);
