@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 const LOSSES_MAX: usize = 64;
 const FILES_MAX: usize = 256;
+/// No node has this number. A loss that names it is one of confirmed changes, which an operator has accepted.
+const OPERATOR: NodeId = NodeId(0);
 
 /// Orders losses. It includes the epoch, so that no number is used twice even if the stream goes back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,7 +26,7 @@ impl LossNumber {
     }
 }
 
-/// A takeover, or the end of a session that may have had leased writes.
+/// A takeover, an accepted loss, or the end of a session that may have had leased writes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Loss {
     pub number: LossNumber,
@@ -35,6 +37,10 @@ pub(crate) struct Loss {
 }
 
 impl Loss {
+    pub fn is_accepted(&self) -> bool {
+        self.node == Some(OPERATOR)
+    }
+
     pub fn names(&self, inode: InodeId) -> bool {
         self.files.as_ref().is_none_or(|files| files.binary_search(&inode).is_ok())
     }
@@ -82,6 +88,11 @@ impl LossList {
     /// Adds a loss that may concern any node and any file.
     pub fn add_unknown(&mut self, epoch: Epoch) {
         self.add(Loss { number: self.next_in(epoch), node: None, files: None });
+    }
+
+    /// Adds a loss of confirmed changes, which may concern any node and any file.
+    pub fn add_accepted(&mut self, epoch: Epoch) {
+        self.add(Loss { number: self.next_in(epoch), node: Some(OPERATOR), files: None });
     }
 
     fn next_in(&self, epoch: Epoch) -> LossNumber {

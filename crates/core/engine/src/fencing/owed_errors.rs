@@ -138,6 +138,13 @@ impl<L: RecoveryTable> Writers<L> {
         }
     }
 
+    /// Fences a volume's handles up to `last`, and returns how many they are.
+    pub fn fence_handles(&mut self, volume: VolumeId, last: Handle) -> u64 {
+        let handles = self.handles.returned_in(volume).map(|(_, handle)| handle);
+        let older: Vec<_> = handles.filter(|&handle| handle <= last).collect();
+        older.into_iter().filter(|&handle| self.fence_failed_write(handle)).count() as u64
+    }
+
     /// Like open files, these entries leave half the table to locks, writes and fences.
     pub(super) fn store_if_room(&mut self, entry: &RecoveryEntry) -> Option<Slot> {
         (self.table.free_slots() > self.table.slots() / 2).then(|| self.store(entry))?

@@ -11,14 +11,16 @@
 //!    names the files. A node neither opens nor syncs such a file until it has acknowledged the loss.
 //! 4. Rule 1 cannot see a node without a session. So every loss and takeover while a node is *away* concerns
 //!    all the files that it had open. It counts as away until rule 1 holds for those files again.
+//! 5. After `accept-loss`, nobody knows whose confirmed writes are gone. A session is not renewed until its node
+//!    has heard of that loss, and so has fenced all its older descriptors.
 
 use std::time::Duration;
 
 use emberfs_lease::GrantReason;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Change, Edit, InodeId, Journal, Lock, LockMode, MetaKey, NodeId, Op, SharedArea, Undecodable,
-    Version, read_meta,
+    Change, Edit, Epoch, InodeId, Journal, Lock, LockMode, MetaKey, NodeId, Op, SharedArea,
+    Undecodable, Version, read_meta,
 };
 
 use super::replay::Owed;
@@ -26,7 +28,7 @@ use super::sessions::{LISTED_SLOT, MISSED_SLOT};
 use super::waits::Wait;
 use super::{Env, Job, Primary, Session};
 use crate::Shared;
-use crate::losses::{LossList, LossNews, LossNumber};
+use crate::losses::{Loss, LossList, LossNews, LossNumber};
 use crate::message::{Grant, Response, ToSession};
 
 /// A write lease on a shared file is recalled once it has gone unused for this long. One that came with a lock
@@ -50,6 +52,11 @@ impl Losses {
     }
 
     pub const fn note_unrecorded(&mut self) {
+        self.is_unrecorded = true;
+    }
+
+    pub fn add_accepted(&mut self, epoch: Epoch) {
+        self.list.add_accepted(epoch);
         self.is_unrecorded = true;
     }
 
@@ -128,6 +135,18 @@ impl Primary {
         for (&node, session) in &mut self.sessions {
             session.exposure.is_inherited = !session.is_recorded_closed && Some(node) != exempt;
         }
+    }
+
+    /// Whether an operator has accepted a loss since the list last changed.
+    pub(super) fn lacks_accepted_loss<J: Journal, S>(&self, env: &Env<'_, J, S>) -> bool {
+        let accepted = env.replicator.accepted_losses(self.volume).pop();
+        env.shared.version >= Version::V3 && accepted > Some(self.losses.list.last().epoch)
+    }
+
+    /// Whether a node has yet to fence the descriptors that are older than an accepted loss.
+    pub(super) fn awaits_fences(&self, node: NodeId) -> bool {
+        let Exposure { known, has_only_new_files, .. } = self.sessions[&node].exposure;
+        !has_only_new_files && self.losses.list.unknown_to(node, known).any(Loss::is_accepted)
     }
 
     /// Whether an fsync on another node could have to cover a change to the file that this node makes now.

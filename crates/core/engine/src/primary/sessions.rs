@@ -275,7 +275,7 @@ impl Primary {
                 if is_first {
                     self.retry_parked(env);
                 }
-                if self.holds_lease(env) {
+                if self.holds_lease(env) && !self.awaits_fences(node) {
                     let history = history.map(|from| {
                         self.history.iter().copied().filter(|&(epoch, _)| epoch >= from).collect()
                     });

@@ -24,6 +24,9 @@ impl Route {
             writers.owe_errors(self.volume, None, |inode, handle| {
                 (was_away && handle <= self.before_session) || news.iter().any(|it| it.names(inode))
             });
+            if news.iter().any(|loss| loss.is_accepted()) {
+                shared.note_fences(writers.fence_handles(self.volume, self.before_session));
+            }
             writers.note_known_losses(self.volume, losses.last());
         }
         self.report_known_losses(writers, shared);
