@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::{Config, Sizes};
 
-const BALLAST: &str = "ballast";
+pub const BALLAST: &str = "ballast";
 const PROBE: &str = "probe";
 pub const RESERVE: &str = "reserve";
 
@@ -158,6 +158,12 @@ impl SpaceMonitor {
         Duration::from_secs_f64(bytes as f64 / rate)
     }
 
+    /// The same for a chunk of an import. It waits only while space is ample thanks to room that has yet
+    /// to be reclaimed.
+    pub fn import_backpressure(&self, bytes: u64) -> Duration {
+        if self.spare() < self.sizes.low { self.backpressure(bytes) } else { Duration::ZERO }
+    }
+
     /// What was free at the last refresh.
     pub fn free(&self) -> u64 {
         self.free
@@ -236,6 +242,7 @@ impl SpaceMonitor {
 
     fn measure(&mut self) {
         if let Ok(disk) = statvfs(&self.dir) {
+            self.total = disk.f_blocks * disk.f_frsize;
             self.free = if self.pretends_full { 0 } else { disk.f_bavail * disk.f_frsize };
         }
     }
@@ -248,4 +255,14 @@ fn allocate(path: &Path, len: u64) -> io::Result<()> {
 pub fn release_ballast(dir: &Path) {
     // There may be none, and nothing else could be done about one that stays.
     drop(fs::remove_file(dir.join(BALLAST)));
+}
+
+#[test]
+fn the_size_of_the_disk_is_measured_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut monitor = SpaceMonitor::new(dir.path(), &Config::default()).unwrap();
+    let enlarged = monitor.total;
+    monitor.total /= 10;
+    monitor.measure();
+    assert_eq!(monitor.total, enlarged);
 }

@@ -5,8 +5,8 @@
 //! those of a small table, whose few rows lie far apart. A table never changes, so these are copied.
 //!
 //! The rows of any table that lies over an older one are far apart too. A block of it would cost all the
-//! older table's rows in between. So unless space is short, the rest of such a table is copied as well,
-//! to a file of its own.
+//! older table's rows in between. So the rest of such a table is copied as well, to a file of its own.
+//! Those copies go only with the [ballast](crate::space), when the disk has no room left even to delete.
 //!
 //! ```text
 //! ┌──────────────┬────────────┬────────────────────────────────┐
@@ -25,6 +25,7 @@ use rocksdb::{DB, LiveFile};
 
 use crate::freeing::remove_gradually;
 use crate::read_errors::read_spare;
+use crate::space::BALLAST;
 use crate::spare_manifest::SPARE_MANIFEST;
 use crate::{OpenError, writeback};
 
@@ -32,10 +33,6 @@ pub const SPARES: &str = "spare";
 
 /// The extension of the copy of the rest of a recent table.
 pub const START: &str = "start";
-
-/// Such copies are kept only while this share of the disk is free, or this many bytes.
-const FREE_SHARE: u64 = 3;
-const FREE_BYTES: u64 = 8 << 30;
 
 /// A copy has this name, in the directory of the index, until it is flushed.
 const DRAFT: &str = "spare.new";
@@ -50,9 +47,7 @@ pub fn refresh(index: &DB, bytes_min: usize) -> io::Result<()> {
     let spares = index.path().join(SPARES);
     fs::create_dir_all(&spares)?;
     let tables = index.live_files().map_err(io::Error::other)?;
-    let disk = rustix::fs::statvfs(index.path())?;
-    let has_room =
-        disk.f_bavail >= disk.f_blocks / FREE_SHARE || disk.f_bavail * disk.f_frsize >= FREE_BYTES;
+    let has_room = index.path().with_file_name(BALLAST).try_exists()?;
     let bottom = tables.iter().map(|table| table.level).max().filter(|&level| level > 0);
     // By the name of the copy: its table, and its part of that.
     let mut missing = BTreeMap::new();

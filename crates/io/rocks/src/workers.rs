@@ -25,6 +25,9 @@ const LIMIT_STEP: Duration = Duration::from_millis(20);
 /// How soon a chunk is imported once what it waits for has been read.
 const IMPORT_POLL: Duration = Duration::from_millis(5);
 
+/// How often a chunk pauses for room that is being reclaimed.
+const IMPORT_PAUSES_MAX: usize = 3;
+
 pub enum DigestJob {
     Store(StoreJob),
     Scrub(ScrubRequest),
@@ -174,6 +177,10 @@ fn import(
 ) -> Result<(), Stopped> {
     while let Some((volume, chunk, own)) = imports.pop(shared, urgent) {
         let bytes = chunk.body.len() as u64;
+        for _ in 0..IMPORT_PAUSES_MAX {
+            let pause = lock(&shared.space_monitor).import_backpressure(bytes);
+            _ = pause.is_zero() || shared.sleep(pause);
+        }
         let import = || lock(&shared.writer).import_with(volume, &chunk, &own);
         let event = on_bulk_processors(|| with_room(shared, bytes, import))?;
         lock(&shared.counters).imported_bytes += bytes;

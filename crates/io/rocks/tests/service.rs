@@ -413,9 +413,11 @@ fn a_flipped_byte_in_a_table_costs_only_its_block_until_that_is_repaired() {
 
 #[test]
 fn a_flipped_byte_in_a_recent_table_costs_no_row() {
-    let (_disk, store, history) = with_a_damaged_recent_table(|_| {});
-    assert!(!store.stored[&VOLUME].has_lost_rows, "sound rows count as lost");
-    store.check(&history);
+    for taken in [0, 480 * MIB] {
+        let (_disk, store, history) = with_a_damaged_recent_table(taken, |_| {});
+        assert!(!store.stored[&VOLUME].has_lost_rows, "sound rows count as lost");
+        store.check(&history);
+    }
 }
 
 #[test]
@@ -426,16 +428,18 @@ fn known_bug_a_recent_table_without_its_spare_copy_costs_only_its_own_rows() {
             fs::remove_file(spare).unwrap();
         }
     };
-    let (_disk, store, _) = with_a_damaged_recent_table(remove_spares);
+    let (_disk, store, _) = with_a_damaged_recent_table(0, remove_spares);
     let is_lost = |inode: &u64| store.reader.inode(VOLUME, InodeId(*inode)).is_err();
     let lost: Vec<_> = (1..=20_000).filter(is_lost).collect();
     assert!(lost.windows(2).all(|it| it[0] + 1 < it[1]), "sound rows count as lost");
 }
 
-/// Each block of the recent table spans ten of the old one's, whose rows are sound.
-fn with_a_damaged_recent_table(then: impl Fn(&Path)) -> (Mounted, Store, History) {
+/// Each block of the recent table spans ten of the old one's, whose rows are sound. Another file has
+/// `taken` bytes of the disk.
+fn with_a_damaged_recent_table(taken: usize, then: impl Fn(&Path)) -> (Mounted, Store, History) {
     // With room for fewer than six memtables, a second table starts a compaction that merges the two.
     let disk = Mounted::tmpfs(600 * MIB);
+    fs::write(disk.path().join("other"), vec![0; taken]).unwrap();
     let (mut history, boxes) = mailboxes(20_000, 10);
     let mut store = Store::with_cache(&disk.path(), 128 * MIB).unwrap();
     store.digest(&history);
