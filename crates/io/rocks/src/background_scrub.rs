@@ -70,9 +70,11 @@ impl Position {
                 let mut keys = std::mem::take(next)..vec![u8::MAX];
                 let read = verify::step(shared.disk.index_path(), &mut keys)
                     .inspect_err(|&damage| shared.report(StoreEvent::Damaged(damage)));
-                let has_ended = read.is_err() || keys.is_empty();
+                let bytes = read.unwrap_or_default();
+                // A step that keeps failing must not stop the scrub of the contents.
+                let has_ended = bytes.is_none() || keys.is_empty();
                 *self = if has_ended { Self::default() } else { Self::Index(keys.start) };
-                (read.unwrap_or(0), has_ended)
+                (bytes.unwrap_or(0), has_ended)
             }
         }
     }

@@ -46,7 +46,7 @@ pub enum ScrubResult {
     /// It is done.
     Done(Scrub),
     /// The copy was incomplete, or had already digested past that position, or the snapshot was
-    /// filling the disk.
+    /// filling the disk, or the index's tables could not be checked.
     Missed,
     /// Another scrub has taken its place.
     Superseded,
@@ -153,12 +153,16 @@ fn read_one(shared: &Shared, order: ScrubRequest, snapshot: &Snapshot, cancelled
             && shared.sleep(due.saturating_sub(started.elapsed()))
     };
     let repair = |block| shared.report(StoreEvent::Damaged(Damage::Block(order.volume, block)));
+    let mut is_unchecked = false;
     let mut take = || {
         for mut keys in emberfs_store::keys_of(order.volume) {
             while !keys.is_empty() {
+                let Some(bytes) = verify::step(shared.disk.index_path(), &mut keys)? else {
+                    is_unchecked = true;
+                    return Ok(None);
+                };
                 // In strides, so that progress is still reported at a low rate.
-                let (bytes, stride) =
-                    (verify::step(shared.disk.index_path(), &mut keys)?, STRIDE as usize);
+                let stride = STRIDE as usize;
                 if !(0..bytes).step_by(stride).all(|at| go_on(stride.min(bytes - at))) {
                     return Ok(None);
                 }
@@ -168,7 +172,7 @@ fn read_one(shared: &Shared, order: ScrubRequest, snapshot: &Snapshot, cancelled
     };
     let finding = match take() {
         Ok(Some(scrub)) => ScrubResult::Done(scrub),
-        Ok(None) if is_in_the_way => ScrubResult::Missed,
+        Ok(None) if is_in_the_way || is_unchecked => ScrubResult::Missed,
         Ok(None) => ScrubResult::Superseded,
         Err(Damage::Unavailable(_)) => ScrubResult::Bare,
         Err(damage) => {

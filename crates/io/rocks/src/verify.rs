@@ -20,14 +20,15 @@ const ROW_COST: usize = 64;
 const TRIES: usize = 4;
 
 /// Reads the next rows of `keys` from the tables in `index`, and moves the start of `keys` past them.
-/// Returns how many bytes that was. `keys` is then empty if there are no more.
-pub fn step(index: &Path, keys: &mut Range<Vec<u8>>) -> Result<usize, Damage> {
+/// Returns how many bytes that was. `keys` is then empty if there are no more. A step that fails without
+/// showing damage returns nothing, and leaves `keys` to be tried again.
+pub fn step(index: &Path, keys: &mut Range<Vec<u8>>) -> Result<Option<usize>, Damage> {
     let (mut is_direct, mut errors) = (true, Vec::new());
     while errors.len() < TRIES {
         match read(index, is_direct, keys) {
             Ok((bytes, next)) => {
                 keys.start = next;
-                return Ok(bytes);
+                return Ok(Some(bytes));
             }
             // The file system may not have direct I/O.
             Err(error) if is_direct && !is_damage(&error) => is_direct = false,
@@ -40,8 +41,7 @@ pub fn step(index: &Path, keys: &mut Range<Vec<u8>>) -> Result<usize, Damage> {
         return Err(damage(&last));
     }
     tracing::warn!(error = %last, "cannot check the tables of the index");
-    keys.start.clone_from(&keys.end);
-    Ok(0)
+    Ok(None)
 }
 
 fn read(
@@ -68,4 +68,14 @@ fn read(
         }
     }
     Ok((bytes, keys.end.clone()))
+}
+
+#[test]
+fn keys_that_cannot_be_checked_are_not_passed_over() {
+    let (dir, mut keys) = (tempfile::tempdir().unwrap(), vec![0]..vec![u8::MAX]);
+    // The error of a link to itself is no sign of damage, just as a shortage of descriptors is not.
+    let index = dir.path().join("index");
+    std::os::unix::fs::symlink(&index, &index).unwrap();
+    assert_eq!(step(&index, &mut keys), Ok(None));
+    assert_eq!(keys, vec![0]..vec![u8::MAX]);
 }
