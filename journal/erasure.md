@@ -43,8 +43,7 @@ Both are now zeroed. That copies half a page on average, into a page that is flu
 
 ## What remains
 
-- The journal is overwritten only by later writes, and the change log is trimmed only by later records. So neither has a bound in time, and the command says that.
+- The change log is trimmed only by later records, so it has no bound in time, and the command says that. The journal [has had one since](bugs/w24-erased-mail-in-the-journal.md).
 - A purge also replaces the packs in which other users have expunged mail. If those are spread evenly over old mail, it comes close to a full backup. We have no real trace to say.
 - A new copy of a volume that has ever had an erasure costs its node a round, although only seeded packs can bring it dead bytes.
 - A node that gave up its copy before the erasure never hears of it.
-- No test erases mail that lies in packs. That part of the bound rests on the lap's own tests.

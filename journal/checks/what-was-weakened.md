@@ -24,7 +24,7 @@ Only the tests marked "ran" were run. The rest was judged by reading, and nothin
 | 7 | Version 2 lost the causal clock (f4504f2f). | Still weaker: C5r, C17 | A late change no longer lands: `at_version_2_a_late_change_ends_with_its_lock…` (ran). The price is that a guest refuses such changes until `finalize`. A late read still outlasts its lock (ran). |
 | 8 | Some `sendfile` calls, private mappings and callers outside the pid namespace are refused (1d18deee). | Still weaker: W23 | All three are still refused, and the fix of M5f widened the first to every writable source. Each refusal replaces a wrong answer or a loss that 0.3 listed, so none should simply be lifted. |
 | 9 | A rescan replaces an event that is four seconds late (f4504f2f). | As strict | Release 0.3 reported no change of another machine at all. A watcher gets an event or a rescan, as with Linux's `IN_Q_OVERFLOW`, and `slow_echoes_give_way…` demands the exact point. |
-| 10 | An erasure does not cover the journals (a5445d74). | Still weaker: W24 | The exception is as old as `erase` (4f8a3299), and that commit only reworded it. But the contents are promised to leave a node in 36 days, and a quiet node's journal keeps them without limit. |
+| 10 | An erasure does not cover the journals (a5445d74). | [Restored](../bugs/w24-erased-mail-in-the-journal.md) | The exception is as old as `erase` (4f8a3299), and that commit only reworded it. But the contents are promised to leave a node in 36 days, and a quiet node's journal keeps them without limit. |
 | 11 | A damaged block "is never served" (1d18deee). | Restored by this review | Only the words had gone. `a_damaged_block_that_is_read_is_never_served…` and the simulator's damaged blocks still demand it. |
 | 12 | A takeover fails a call that has waited "a second", where it was 1.3 s (1d18deee). | Restored by this review | At seven phases of the lease, a call that had waited 1.4 s outlasted the takeover, and one of 1.5 s did not (ran). `a_call_that_was_already_slow…` now waits 1.3 s in place of 1.2. |
 | 13 | Beside a lock in doubt, calls on other volumes "can fail", where they "fail after 2 s" (1d18deee). | Restored by this review | `OTHER_SESSION_WAIT` is 2 s, as in 0.3. The new `a_change_to_another_volume_fails_after_two_seconds…` demands it (ran). |

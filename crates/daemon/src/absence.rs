@@ -56,7 +56,7 @@ impl Absence {
         }
         let config = config.clone();
         let rebuild = move || {
-            let opened = shared_area::open(&config, &[], || || ());
+            let opened = shared_area::open(&config, None, &[], || || ());
             opened.inspect_err(|error| error!("cannot rebuild the index: {error}")).is_ok()
         };
         let reason = "its index is being rebuilt. If this lasts, see its log";

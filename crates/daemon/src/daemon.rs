@@ -183,8 +183,9 @@ fn open(
     let map = emberfs_map::Service::start(config.open_map()?, config.node, memory, wake)?;
     let shelves =
         if stand_in.is_none() { slow_disks::first_shelves(&drives, started) } else { Vec::new() };
-    let (area, store, stored) = stand_in
-        .map_or_else(|| shared_area::open(config, &shelves, || mailboxes.store_waker()), Ok)?;
+    let open_area =
+        || shared_area::open(config, Some(journal.share()?), &shelves, || mailboxes.store_waker());
+    let (area, store, stored) = stand_in.map_or_else(open_area, Ok)?;
     let slow_disks = slow_disks::SlowDisks::new(config, drives, &store, shelves);
     if absence.is_none() {
         disk_presence::trust_disks(config);

@@ -13,12 +13,11 @@ use super::target::Target;
 use crate::print;
 use crate::survey::Survey;
 
-const NOT_COVERED: [&str; 7] = [
-    "each node's journal, until that node has written journal_mb more",
+const NOT_COVERED: [&str; 6] = [
     "the names and sizes of files, in the trash's log and the nodes' change logs",
     "mail that is or was also at another path, such as a hard link or the user's former home",
     "a file that was removed earlier, and that a process still has open",
-    "nodes that held the volume earlier, damaged-N directories, and packs that `disk clean` would remove",
+    "nodes that held the volume earlier, damaged-N directories, journals that were set aside, and packs that `disk clean` would remove",
     "blocks that the disks have freed, failed disks, swap and memory",
     "other repositories, a bucket's old versions, and files that were restored elsewhere",
 ];

@@ -125,6 +125,10 @@ impl Live {
         }
     }
 
+    pub fn first_record(&self, volume: VolumeId) -> Option<Index> {
+        self.volumes.get(&volume)?.records.front().map(|&(index, _)| index)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.segments.live_bytes
     }

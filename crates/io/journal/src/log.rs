@@ -28,6 +28,7 @@ use crate::recover::{self, Start};
 use crate::{Damaged, Medium, OpenError, PAGE, Recovery};
 
 const SIZE_MIN: u64 = 64 * PAGE;
+const FILLER: usize = 64 << 10;
 
 /// A batch of pages on its way to being durable.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -289,9 +290,33 @@ impl<M: Medium> Log<M> {
 
     fn write_marker(&mut self) {
         let (_, volume) = self.appended;
-        // A truncation that removes nothing, which every release can read.
+        self.write_no_op(volume, &[]);
+    }
+
+    /// Writes a truncation that removes nothing, which every release can read.
+    fn write_no_op(&mut self, volume: VolumeId, body: &[u8]) {
         let (kind, volume, index) = (kind::TRUNCATE.into(), volume.0.into(), u64::MAX.into());
-        self.write(Header { kind, volume, index, ..Header::default() }, &[]);
+        self.write(Header { kind, volume, index, ..Header::default() }, body);
+    }
+
+    /// Whether any of a volume's records up to `index` has yet to be released.
+    pub(crate) fn holds(&self, volume: VolumeId, index: Index) -> bool {
+        self.live.first_record(volume).is_some_and(|first| first <= index)
+    }
+
+    /// The address by which all that the ring holds now will have been overwritten. There is none if
+    /// the ring has never had an entry.
+    pub(crate) fn lap_end(&self) -> Option<u64> {
+        self.live.volumes().next().map(|_| self.head.address + self.ring.capacity)
+    }
+
+    /// Moves the head on with an entry of zeros, if a record of that size would fit.
+    pub(crate) fn write_filler(&mut self) {
+        static ZEROS: [u8; FILLER] = [0; FILLER];
+        let volume = self.live.volumes().next().map(|(volume, ..)| volume);
+        if let Some(volume) = volume.filter(|_| FILLER < self.room()) {
+            self.write_no_op(volume, &ZEROS);
+        }
     }
 
     /// Whether [`Self::begin_flush`] has anything to do.

@@ -30,6 +30,9 @@ use crate::{Flush, Log, Medium, Recovery, RestartProof};
 /// The flusher waits for a larger write than this, since the kernel might do only a part of it.
 const SUBMIT_MAX: u64 = 64 << 20;
 
+/// The pause between fillers, which then take about 8 MB/s.
+const FILLER_PAUSE: Duration = Duration::from_millis(8);
+
 /// One shard's handle on the node's journal.
 ///
 /// In every turn a shard calls [`Self::flushed`] and [`Self::start_flush`]. Both cost next to
@@ -263,6 +266,33 @@ impl FileJournal {
     /// The eventfd that a sleeping shard waits on. Reading it resets it.
     pub fn wake_fd(&self) -> BorrowedFd<'_> {
         self.waker.eventfd.as_fd()
+    }
+
+    /// Overwrites each volume's records up to its index on the disk, once they have been released. It
+    /// appends fillers until the ring has gone round, and gives up if `sleep` returns false.
+    pub fn overwrite(
+        &mut self,
+        records: &[(VolumeId, Index)],
+        mut sleep: impl FnMut(Duration) -> bool,
+    ) -> bool {
+        while records.iter().any(|&(volume, index)| self.shared.lock().log.holds(volume, index)) {
+            if !sleep(FILLER_PAUSE) {
+                return false;
+            }
+        }
+        let end = self.shared.lock().log.lap_end();
+        while Some(self.shared.lock().log.confirmed()) < end {
+            // On a slow disk, fillers must not pile up in front of commits.
+            if !self.is_flushing() {
+                self.shared.lock().log.write_filler();
+                self.has_changes = true;
+                self.start_flush();
+            }
+            if !sleep(FILLER_PAUSE) {
+                return false;
+            }
+        }
+        true
     }
 
     /// Makes every flush take this much longer, like a slow disk.

@@ -10,6 +10,8 @@ use rocksdb::{
     SliceTransform,
 };
 
+use crate::Upstream;
+
 const MIB: u64 = 1 << 20;
 
 /// How a shared area is run.
@@ -20,6 +22,8 @@ pub struct Config {
     pub cache_bytes: usize,
     /// The size of the journal. Room is kept on the disk for twice what it may hold.
     pub log_bytes: usize,
+    /// The journal itself, from which an erasure must remove contents too.
+    pub journal: Option<Arc<dyn Upstream>>,
     /// How fast the scrub reads, unless the store is too large for that rate. Zero turns it off.
     pub scrub_bytes_per_second: u64,
     /// How long the scrub rests before each pass.
@@ -39,6 +43,7 @@ impl Default for Config {
         Self {
             cache_bytes: 512 << 20,
             log_bytes: 256 << 20,
+            journal: None,
             scrub_bytes_per_second: 2 * MIB,
             scrub_rest: Duration::from_secs(10),
             scrub_save_interval: Duration::from_mins(1),

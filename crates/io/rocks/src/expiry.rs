@@ -2,21 +2,23 @@
 //!
 //! Otherwise dead bytes stay until their segment is worth cleaning, or their table is compacted, which
 //! may be never. A *round* rewrites every segment that has garbage, and then every table, since small
-//! writes are kept in the index. It is paced to take a week at most, and outlasts restarts. A request that
+//! writes are kept in the index. Last it has the journal overwritten.
+//! It is paced to take a week at most, and outlasts restarts. A request that
 //! comes during a round starts another afterwards. Packs need no round, since the lap rewrites them all.
 //!
 //! A round starts by itself when a copy has an [erasure](emberfs_types::MetaKey::LastErasure) that no round
 //! has followed. So a node that was away, or that gets the copy later, needs no message.
 
 use std::collections::BTreeMap;
+use std::fmt::Debug;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use emberfs_store::{Medium, VolumeSnapshot, checksum};
-use emberfs_types::{Position, Timestamp, VolumeId};
+use emberfs_types::{Index, Position, Timestamp, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::maintenance::{TICK, succeeded};
@@ -36,6 +38,12 @@ pub const ERASURE_DAYS: u64 = 36;
 
 /// The pause before work that has failed is tried again.
 const RETRY: Duration = Duration::from_secs(5);
+
+/// The journal from which the store's records come, and which has their contents too.
+pub trait Upstream: Debug + Send + Sync {
+    /// Overwrites each volume's records up to its index. False if it gives up, as it must once `sleep` fails.
+    fn overwrite(&self, records: &[(VolumeId, Index)], sleep: &dyn Fn(Duration) -> bool) -> bool;
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct State {
@@ -76,6 +84,7 @@ struct Round {
 
 pub struct Expiry {
     dir: PathBuf,
+    journal: Option<Arc<dyn Upstream>>,
     state: Mutex<State>,
     /// Held while the file is written, so that nobody waits for that to read the state.
     saving: Mutex<()>,
@@ -86,13 +95,13 @@ struct Stopped;
 
 impl Expiry {
     /// Reads the state. If that is damaged it may have had a request, so a round is run.
-    pub fn open(dir: &Path) -> Self {
+    pub fn open(dir: &Path, journal: Option<Arc<dyn Upstream>>) -> Self {
         let state = match fs::read(dir.join(STATE_FILE)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Some(State::default()),
             read => read.ok().and_then(|it| postcard::from_bytes(checksum::verify(&it)?).ok()),
         };
         let state = state.unwrap_or(State { is_requested: true, ..State::default() });
-        Self { dir: dir.to_owned(), state: Mutex::new(state), saving: Mutex::default() }
+        Self { dir: dir.to_owned(), journal, state: Mutex::new(state), saving: Mutex::default() }
     }
 
     pub fn request(&self) -> io::Result<()> {
@@ -150,6 +159,7 @@ fn advance(shared: &Shared, checked: &mut Checked) -> Result<(), Stopped> {
         compact_index(shared, round.next_key)?;
         outlast_snapshots(shared)?;
         shared.disk.refresh_spares();
+        overwrite_journal(shared)?;
         return save(shared, |it| (it.round, it.expired_before) = (None, Some(round.began)));
     }
     let copies = Checked::from_iter(lock(&shared.writer).digested());
@@ -234,6 +244,13 @@ fn compact_index(shared: &Shared, mut start: Vec<u8>) -> Result<(), Stopped> {
         }
     }
     Ok(())
+}
+
+fn overwrite_journal(shared: &Shared) -> Result<(), Stopped> {
+    let Some(journal) = &shared.expiry.journal else { return Ok(()) };
+    let digested = lock(&shared.writer).digested();
+    let records: Vec<_> = digested.into_iter().map(|(volume, it)| (volume, it.index)).collect();
+    journal.overwrite(&records, &|span| shared.sleep(span)).then_some(()).ok_or(Stopped)
 }
 
 fn outlast_snapshots(shared: &Shared) -> Result<(), Stopped> {

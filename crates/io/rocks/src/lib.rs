@@ -48,7 +48,7 @@ pub use cold::{Cold, Order, OrderError, Pending, ShelfReport, ShelfState};
 pub use config::Config;
 pub use disk::Disk;
 pub use emberfs_store::{Difference, Scrub};
-pub use expiry::ERASURE_DAYS;
+pub use expiry::{ERASURE_DAYS, Upstream};
 pub use rebuild::{is_rebuild_requested, request_rebuild};
 pub use scrubs::{ScrubRequest, ScrubResult};
 pub use service::{Counters, Service};

@@ -166,7 +166,7 @@ impl Service {
             disk,
             medium,
             cold: ColdState::new(&config),
-            expiry: Expiry::open(dir),
+            expiry: Expiry::open(dir, config.journal.clone()),
             writer: Mutex::new(writer),
             space_monitor: Mutex::new(space_monitor),
             counters: Mutex::default(),
@@ -290,7 +290,7 @@ impl Service {
         self.shared.expiry.request()
     }
 
-    /// No segment, table or pack still has contents whose deletion was digested before this time.
+    /// No segment, table, pack or journal still has contents whose deletion was digested before this time.
     pub fn expired_before(&self) -> Option<SystemTime> {
         expiry::expired_before(&self.shared)
     }

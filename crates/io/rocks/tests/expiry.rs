@@ -4,8 +4,11 @@ mod rig;
 
 use std::fs;
 use std::path::Path;
-use std::time::SystemTime;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
+use emberfs_rocks::{Config, Order};
+use emberfs_store::{MemoryShelf, Priority, Shelf, ShelfId};
 use emberfs_types::{Edit, Kind};
 use rig::support::{History, VOLUME};
 use rig::{MIB, Mounted, Store, eventually};
@@ -51,4 +54,44 @@ fn an_erased_marker_is_nowhere() {
     // RocksDB unlinks the old tables on another thread.
     eventually(|| !erased.iter().any(|(_, marker)| is_anywhere(&disk.path(), marker)));
     store.check(&history);
+}
+
+#[test]
+fn an_erased_marker_is_in_no_pack() {
+    let (disk, mut history) = (Mounted::tmpfs(128 * MIB), History::default());
+    let [_, (file, marker), _] = [(); 3].map(|()| {
+        let file = history.create(Kind::File);
+        history.append(file, 5000);
+        (file, Edit::decode(&history.records.last().unwrap().body).unwrap().data.slice(..32))
+    });
+    let shelf = Arc::new(MemoryShelf::new(ShelfId(1)));
+    let is_packed = || {
+        shelf.list().unwrap().into_iter().any(|(pack, len)| {
+            let mut bytes = vec![0; len as usize];
+            shelf.read(pack, 0, &mut bytes, Priority::Background).is_ok()
+                && bytes.windows(marker.len()).any(|it| it == marker)
+        })
+    };
+    let start = |lap| {
+        let (shelves, log_bytes) = (vec![shelf.clone() as Arc<dyn Shelf>], 4 * MIB);
+        let config = Config { cache_bytes: 16 * MIB, log_bytes, shelves, lap, ..Config::default() };
+        let store = Store::with_config(&disk.path(), config).unwrap();
+        store.service.cold().allow_packs();
+        store
+    };
+    let mut store = start(Duration::from_secs(1 << 50));
+    store.digest(&history);
+    store.service.cold().order(Order::AgeAll).wait(Duration::from_secs(90)).unwrap().unwrap();
+    history.remove(file);
+    store.digest(&history);
+    let deleted = Some(SystemTime::now());
+    store.service.expire_deleted().unwrap();
+    eventually(|| store.service.expired_before().is_some());
+    assert!(is_packed() && store.service.expired_before() < deleted);
+
+    drop(store);
+    let store = start(Duration::from_secs(2));
+    eventually(|| store.service.expired_before() >= deleted);
+    assert!(!is_packed());
+    eventually(|| !is_anywhere(&disk.path(), &marker));
 }

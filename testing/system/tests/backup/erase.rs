@@ -84,7 +84,7 @@ fn an_erased_marker_is_nowhere_after_the_runbooks_commands() {
     let others_mail = shell(&volume, "cksum bob/*");
 
     let said = shell(&mount, &format!("echo ada | {erase}"));
-    for phrase in ["within 36 days", "within 59 days", "1 files stay", "journal_mb"] {
+    for phrase in ["within 36 days", "within 59 days", "1 files stay", "damaged-N"] {
         assert!(said.contains(phrase), "{said}");
     }
     wait_for_remains(&volume.join("ada"), &["backups have objects"]);
@@ -94,11 +94,9 @@ fn an_erased_marker_is_nowhere_after_the_runbooks_commands() {
     wait_for_remains(&volume.join("ada"), &[]);
     assert!(shell(&mount, status).contains("gone from the volume's nodes and from the backups"));
 
-    // RocksDB unlinks the old tables on another thread, and only later writes clear a journal.
-    let is_gone = || {
-        shell(&mount, "dd if=/dev/zero of=later bs=50k count=170 oflag=sync status=none");
-        (!cluster.nodes().any(|node| is_on(node, &[]))).then_some(())
-    };
+    assert!(!cluster.nodes().any(|node| is_on(node, &["--include=journal"])), "a journal has it");
+    // RocksDB unlinks the old tables on another thread.
+    let is_gone = || (!cluster.nodes().any(|node| is_on(node, &[]))).then_some(());
     wait_for("the marker to go", is_gone).unwrap();
     assert_eq!(shell(&volume, "cksum bob/*"), others_mail);
     cluster.emberfs(&[&"fsck", &volume]).unwrap();
