@@ -168,6 +168,7 @@ impl Body {
                 damaged,
                 body: body.into(),
                 is_loss_accepted: false,
+                is_all_doubtful: false,
             },
             checksum,
         )
@@ -215,13 +216,23 @@ impl Body {
         }
     }
 
-    /// Whether importing this would drop what may be the last sound version of a row or a byte.
-    pub fn endangers(&self, copy: &impl View) -> Result<bool, Damage> {
+    /// The keys of its damaged bytes and lost rows.
+    fn damaged_keys(&self) -> Vec<Range<Key>> {
         let blocks = self.damaged().into_iter().filter_map(|damage| {
             let Damage::Block(volume, Block { inode, start, end }) = damage else { return None };
             Some(key::bytes(volume, inode, &(start..end)))
         });
-        for damaged in blocks.chain(self.unread.lost.iter().map(|(keys, _)| keys.clone())) {
+        blocks.chain(self.unread.lost.iter().map(|(keys, _)| keys.clone())).collect()
+    }
+
+    /// Assumes the worst of a source that cannot say which of its damage has changed.
+    pub fn doubt_all_damage(&mut self) {
+        self.doubtful.extend(self.damaged_keys().into_iter().map(|keys| (keys, ())));
+    }
+
+    /// Whether importing this would drop what may be the last sound version of a row or a byte.
+    pub fn endangers(&self, copy: &impl View) -> Result<bool, Damage> {
+        for damaged in self.damaged_keys() {
             for (keys, ()) in self.doubtful.within(&damaged) {
                 if lost::has_any(copy, &keys)? {
                     return Ok(true);

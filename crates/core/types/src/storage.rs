@@ -353,6 +353,10 @@ pub struct Chunk {
     /// the operator's word.
     #[serde(skip)]
     pub is_loss_accepted: bool,
+    /// Whether any of that damage may lie in data that has not changed. The importer sets this before
+    /// version 4, when no source can say which does.
+    #[serde(skip)]
+    pub is_all_doubtful: bool,
 }
 
 /// Work for the shared area. Jobs take effect in the order given, but may be reported out of it.

@@ -190,7 +190,7 @@ impl<S: View> Export<S> {
         }
 
         if self.removals_only && self.place.inode == END {
-            let (damaged, body, is_loss_accepted) = Default::default();
+            let (damaged, body, is_loss_accepted, is_all_doubtful) = Default::default();
             let snapshot = copy.digested;
             return Ok(Some(Chunk {
                 snapshot,
@@ -199,6 +199,7 @@ impl<S: View> Export<S> {
                 damaged,
                 body,
                 is_loss_accepted,
+                is_all_doubtful,
             }));
         }
 

@@ -747,3 +747,22 @@ fn a_withheld_import_goes_on_once_a_source_is_sound_or_the_loss_is_accepted() {
         assert!(!status(&world, C).withholds_import);
     }
 }
+
+#[test]
+fn an_import_waits_for_ageing_while_space_is_low() {
+    let mut world = catching_up(false);
+    let has_slow_disk = Event::Store(StoreEvent::TakesPacks(Some([].into())));
+    world.act(C, |core, now| core.handle_event(now, has_slow_disk));
+    world.set_space_low(C, true);
+    let [first, waiting, later] = [1000, 3000, 3000].map(|span| {
+        world.run(ms(span));
+        status(&world, A).bytes_exported
+    });
+    assert_eq!(first, waiting, "the import is filling the disk");
+    assert!(stored(&mut world, C).incomplete.is_some(), "staged contents cannot age");
+    assert!(later > waiting, "ageing may have nothing to move");
+    world.set_space_low(C, false);
+    world.node(C).job_time = ms(1);
+    world.run(ms(5000));
+    expect_identical_copies(&mut world);
+}
