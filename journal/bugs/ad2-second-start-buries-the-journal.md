@@ -22,7 +22,7 @@ A start that ended between keeping a journal and replacing it left the file with
 
 Each start during the fault keeps one more file of the journal's size.
 
-The nodes still need a restart once the disks work (AD2c). To treat such a journal as absent, like the store, would fix that too, and has not been tried.
+The nodes still needed a restart once the disks worked, which was [AD2c](ad2c-unreadable-journal-is-absent.md).
 
 If one volume has gone on without a newer kept journal while an older one is still unreadable, both are still disowned.
 

@@ -121,6 +121,11 @@ impl Disks {
         for name in [RECORD, DISPLACED, SUSPECT] {
             _ = fs::remove_file(self.config.runtime_dir().join(name));
         }
+        // A node that can keep no record cannot know that a new directory hides beneath no disk of its own.
+        if let Some(dir) = identity::new_directory(&self.config, |_| true)? {
+            let places = self.check(std::slice::from_ref(&self.record))?;
+            write(&self.record, &places).map_err(|it| Error::Unrecorded(dir.into(), it.into()))?;
+        }
         self.claim()
     }
 
@@ -141,17 +146,16 @@ impl Disks {
         }
         // Until the lock kept it busy, the disk could still be unmounted.
         let places = self.check(&records)?;
-        for record in records.iter().filter(|it| read(it) != places) {
-            let text = serde_json::to_string(&places).map_err(io::Error::from)?;
-            if let Err(error) = dirs::replace_durably(record, &text) {
-                warn!("{error}; so a start without the node's disks may go unnoticed");
+        for record in &records {
+            if let Err(error) = write(record, &places) {
+                warn!("{error}; so the node will not start with an empty disk");
             }
         }
         _ = fs::remove_file(runtime_dir.join(DISPLACED));
         Ok(claim)
     }
 
-    /// Fails unless each disk flushes a write, and the journal's file can be opened. A full disk passes.
+    /// Fails unless each disk flushes a write, and the journal can be read. A full disk passes.
     fn probe(&self) -> Result<(), Error> {
         let flush = |dir: &Path| {
             let path = dir.join("probe");
@@ -159,10 +163,10 @@ impl Disks {
             _ = fs::remove_file(path);
             written
         };
-        let journal = FileJournal::path(&self.config.journal_dir());
-        let opened = File::open(&journal).map(drop).map_err(Error::file(&journal));
+        let dir = self.config.journal_dir();
+        let read = FileJournal::probe(&dir).map_err(Error::file(&FileJournal::path(&dir)));
         let mut errors =
-            identity::disks(&self.config).map(flush).chain([opened]).filter_map(Result::err);
+            identity::disks(&self.config).map(flush).chain([read]).filter_map(Result::err);
         errors.find(Error::is_disk_failure).map_or(Ok(()), Err)
     }
 
@@ -205,6 +209,13 @@ impl Disks {
 
 fn read(record: &Path) -> Record {
     fs::read(record).ok().and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default()
+}
+
+fn write(record: &Path, places: &Record) -> Result<(), Error> {
+    if read(record) == *places {
+        return Ok(());
+    }
+    dirs::replace_durably(record, &serde_json::to_string(places).map_err(io::Error::from)?)
 }
 
 /// Ends the daemon once one of `paths` leads to another file than it does now, or to none. It does not stop

@@ -89,6 +89,12 @@ pub enum Error {
         .0.display()
     )]
     Displaced(PathBuf),
+    #[error(
+        "{} is empty, and its disk may only be missing, since the node cannot record its disks: {}. \
+         Mount them all, and let the node write beside its configuration",
+        .0.display(), .1
+    )]
+    Unrecorded(PathBuf, Box<Self>),
     #[error("cannot use {}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
     #[error(

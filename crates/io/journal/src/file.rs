@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use emberfs_types::{RECORD_MAX, Record, VolumeId};
-use rustix::fs::FallocateFlags;
+use rustix::fs::{FallocateFlags, OFlags};
 use serde::{Deserialize, Serialize};
 
 use crate::aio::Aio;
@@ -30,6 +30,9 @@ const SPIN: Duration = Duration::from_millis(5);
 /// How often a journal is read again if entries are lost to read errors, and the pause before each time.
 const REREADS: usize = 3;
 const REREAD_PAUSE: Duration = Duration::from_secs(1);
+
+/// How many pages of a journal a probe reads, at even distances.
+const PROBED_PAGES: u64 = 16;
 
 /// How a journal on a disk is written and made durable. The file is the same either way.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +78,19 @@ impl FileJournal {
     /// The file of the journal in `dir`.
     pub fn path(dir: &Path) -> PathBuf {
         dir.join(JOURNAL)
+    }
+
+    /// Fails if the disk cannot give most of the journal in `dir`. That is no bad sector, and may pass.
+    pub fn probe(dir: &Path) -> io::Result<()> {
+        #[repr(align(4096))]
+        struct Page([u8; PAGE as usize]);
+        let (file, mut page) = (File::open(Self::path(dir))?, Page([0; PAGE as usize]));
+        // Otherwise the page cache would answer. A file system may have no direct I/O.
+        _ = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT);
+        let step = file.metadata()?.len() / PROBED_PAGES / PAGE * PAGE;
+        let mut errors =
+            (0..PROBED_PAGES).filter_map(|it| file.read_at(&mut page.0, it * step).err());
+        errors.nth(PROBED_PAGES as usize / 2).map_or(Ok(()), Err)
     }
 
     /// Recovers the journal in `dir`, or makes one there.
@@ -182,11 +198,13 @@ pub(crate) fn remove_if_present(path: &Path) -> io::Result<()> {
 
 /// Recovers a journal that has unreadable pages (R18). If those cost any entry, it is read again a
 /// few times. If they still do, the file is kept under another name, since the error may yet pass.
+/// A journal that is mostly unreadable is left as it is.
 fn read_around_errors(dir: &Path, medium: Mapping) -> Result<Recovery, OpenError> {
     let (path, mut recovery) = (dir.join(JOURNAL), read_journal(medium)?);
     for _ in 0..REREADS {
         if recovery.damage.is_some() {
             thread::sleep(REREAD_PAUSE);
+            FileJournal::probe(dir)?;
             recovery = read_journal(Mapping::of(read_write().open(&path)?, FlushMethod::Direct)?)?;
         }
     }
@@ -275,18 +293,44 @@ fn restore_copies(
     has_restored
 }
 
-/// Creates a journal that holds `recovery`, and only then replaces any existing journal with it.
+/// Replaces the journal with one that holds `recovery`. If a damaged journal leaves no room for its
+/// successor, a smaller one holds `recovery` in between.
 fn rewrite(
     dir: &Path,
     size: u64,
     method: FlushMethod,
     recovery: Recovery,
 ) -> Result<(Log<Mapping>, Recovery), OpenError> {
+    let attempt = |size| replace(dir, size, method, &recovery);
+    let log = match attempt(size) {
+        Err(OpenError::Io(error))
+            if error.kind() == io::ErrorKind::StorageFull && recovery.damage.is_some() =>
+        {
+            let mut smaller = (Options::SIZE_MIN..size)
+                .step_by(Options::SIZE_MIN as usize)
+                .map(|it| attempt(it.next_multiple_of(PAGE)));
+            let between = smaller.find(|it| !matches!(it, Err(OpenError::TooSmall(_))));
+            drop(between.ok_or(error)??);
+            File::open(dir)?.sync_all()?;
+            attempt(size)
+        }
+        made => made,
+    };
+    Ok((log?, recovery))
+}
+
+/// Creates a journal that holds `recovery`, and only then replaces any existing journal with it.
+fn replace(
+    dir: &Path,
+    size: u64,
+    method: FlushMethod,
+    recovery: &Recovery,
+) -> Result<Log<Mapping>, OpenError> {
     let draft = dir.join(DRAFT);
     let file = read_write().create(true).truncate(true).open(&draft)?;
-    let made = fill_draft(file, size, method, &recovery);
+    let made = fill_draft(file, size, method, recovery);
     if made.is_ok() { fs::rename(draft, dir.join(JOURNAL)) } else { fs::remove_file(draft) }?;
-    Ok((made?, recovery))
+    made
 }
 
 fn fill_draft(

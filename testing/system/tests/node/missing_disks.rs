@@ -99,20 +99,34 @@ fn a_new_volume_gets_no_copy_on_a_node_without_its_disk() {
     }
 }
 
-#[test]
-fn a_node_does_not_start_before_its_disk_is_mounted() {
+fn check_start_without_disk(reason: &str, prepare: impl Fn(&Cluster)) {
     let cluster = cluster_with_mail();
     let (disk, mounted) = give_disk(&cluster);
     cluster.kill_supervisor(3).unwrap();
     drop(mounted);
+    prepare(&cluster);
     let mut node = Command::new("timeout");
     node.arg("60").arg(*EMBERFS).args(["node", "--config"]);
     let output = node.arg(cluster.node_dir(3).join("config.toml")).output().unwrap();
     let complaint = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.code() == Some(1) && complaint.contains("is not mounted"), "{complaint}");
+    assert!(output.status.code() == Some(1) && complaint.contains(reason), "{complaint}");
     expect_no_copy(&cluster);
     let _mounted = Mounted::new(&disk, &config(&cluster, 3).data_dir);
     expect_return(&cluster);
+}
+
+#[test]
+fn a_node_does_not_start_before_its_disk_is_mounted() {
+    check_start_without_disk("is not mounted", |_| {});
+}
+
+#[test]
+fn a_node_that_can_keep_no_record_does_not_start_before_its_disk_is_mounted() {
+    check_start_without_disk("cannot record its disks", |cluster| {
+        let record = cluster.node_dir(3).join("config.disks.json");
+        fs::remove_file(&record).unwrap();
+        fs::create_dir(&record).unwrap();
+    });
 }
 
 #[test]
