@@ -240,6 +240,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [K27. Restoring the map brings back the top directory's old owner and mode](bugs/k27-restore-reverts-top-directory.md)
 - [K31. A primary whose reads hung failed calls for 2 s](bugs/k31-leased-write-needs-a-read.md)
 - [K43. A damaged block of a recent table cost rows that were sound](bugs/k43-recent-table-costs-sound-rows.md)
+- [K43 again. A disk that was two thirds full kept no spares of its recent tables](bugs/k43-spares-dropped-too-early.md)
 - [K44. A node with a damaged journal or index does not start on a full disk](bugs/k44-damage-on-a-full-disk.md)
 - [K45. Rows that every copy has lost stop all backups of their volume](bugs/k45-lost-rows-stop-backups.md)
 - [K49. A reload fences a process that keeps a lock](bugs/k49-reload-fences-lock-holders.md)
@@ -307,6 +308,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [W1. The restores of a rebuilt cluster bring back volumes that it does not have](bugs/w1-rebuilt-cluster-revives-volumes.md)
 - [W5. A restore drops a moved message that had a second hard link](bugs/w5-moved-hard-link-is-dropped.md)
 - [W6. `backup run` lacks a write that had returned before the command began](bugs/w6-backup-lacks-a-leased-write.md)
+- [W24 and J23. Erased mail stayed in a quiet node's journal](bugs/w24-erased-mail-in-the-journal.md)
+- [J35. `fsck` passed a copy whose index it could not check](bugs/j35-check-skips-the-index.md)
 - [`prune` can remove the last backup that has a file](bugs/prune-compares-totals-of-damage.md)
 - [`restore --at` leaves out volumes whose backups of that time have expired](bugs/restore-omits-expired-volumes.md)
 - [O14. Everything says healthy while etcd refuses writes](bugs/o14-full-etcd-looks-healthy.md)
@@ -327,6 +330,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [S8 again. A few thousand changes made an import drop every lost row](bugs/s8-many-changes-drop-every-lost-row.md)
 - [S8 again. An import that was far behind dropped every lost row](bugs/s8-import-far-behind.md)
 - [S8 and J26. An import dropped data that may have been current](bugs/s8-import-withheld.md)
+- [S8 again. Before `finalize`, an import still dropped data that may have been current](bugs/s8-import-before-finalize.md)
 - [BJ1 and BJ2. Beside a withheld import, `status` said that all mail could be read](bugs/bj2-status-beside-a-withheld-import.md)
 - [S9. Damage to the last flush passed for a torn write](bugs/s9-flush-confirmed-before-its-marker.md)
 - [J27. A volume forgot its older accepted losses](bugs/j27-forgotten-losses.md)
@@ -514,6 +518,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [SE2. A user's inotify watch made the node change root's local files](bugs/se2-echo-leaves-the-mount.md)
 - [A handover dropped the replies to committed writes](bugs/handover-drops-committed-replies.md)
 - [ST1. A node made a copy beneath the mount point of a missing disk](bugs/st1-copy-under-the-mount-point.md)
+- [ST1r. A node that could keep no record made a copy beneath a missing disk](bugs/st1r-node-without-a-record.md)
 - [CO1. A give-up outlasted the node's return, and let an old disk win](bugs/co1-give-up-outlasts-return.md)
 - [CO1r. A node that had not heard of a give-up confirmed writes with the given-up node](bugs/co1r-give-up-unheard.md)
 - [RC5 and AH5b. A node withdrew its give-up without its copies](bugs/rc5-return-without-copies.md)
@@ -586,7 +591,10 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [NT6. `prune` deleted the objects of a running backup's parent](bugs/nt6-parent-is-withdrawn.md)
 - [NT3. `erase` destroyed another user's messages in the trash](bugs/nt3-erase-takes-others-trash.md)
 - [NC1. Read errors that passed made a node throw its store away](bugs/nc1-passing-read-errors.md)
+- [NC1r. A sector that fails for a while costs its rows for good](bugs/nc1r-passing-bad-sector.md)
 - [NC2. A failed XFS took its server's mount down](bugs/nc2-error-taken-for-absence.md)
+- [NC5. A damaged journal needed room for a second one](bugs/nc5-damaged-journal-needs-room.md)
+- [TC4. A node kept the old size of a disk that had been enlarged](bugs/tc4-enlarged-disk-keeps-its-size.md)
 - [SH1, LI3, LI12, Y14. A change outlived its caller](bugs/sh1-change-outlives-its-caller.md)
 - [LI13. Another thread's lock outlived `exec`](bugs/li13-lock-outlives-exec.md)
 - [H5, E10c. A write was lost after its program had closed the file and ended](bugs/h5-close-and-exit-wait.md)
@@ -650,6 +658,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [AF4, AF5. The new limit on open files stayed low, and one user could use it up](bugs/af4-limit-on-open-files.md)
 - [AL1. A killed child made its parent's descriptor fail for good](bugs/al1-killed-child-breaks-descriptor.md)
 - [AD2. A second start in a spell of read errors buried the real journal](bugs/ad2-second-start-buries-the-journal.md)
+- [AD2c. Nodes that started during read errors needed a reload after them](bugs/ad2c-unreadable-journal-is-absent.md)
 - [AD1. Erased mail came back if the backup store's clock was ahead](bugs/ad1-store-clock-brings-back-erased-mail.md)
 - [A new primary put off a backup that was due for a minute](bugs/new-primary-delays-its-backup.md)
 - [AH3. A volume forgot its accepted loss](bugs/ah3-loss-is-forgotten.md)
@@ -667,6 +676,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [SE7. Under umask 0, everybody could write to a node's files](bugs/se7-open-umask.md)
 - [SE8. One user could fill a node's table of processes](bugs/se8-one-user-fills-the-processes.md)
 - [ST2. A bad sector at the end of a table stopped a node for good](bugs/st2-bad-sector-in-a-table.md)
+- [ST3. A replica that had missed more than its main disk held never caught up](bugs/st3-catch-up-beyond-the-main-disk.md)
 - [ST6. A disk that gave errors took the mount down](bugs/st6-failing-disk-stops-the-mount.md)
 - [ST9, DE4. An index took no writes although its disk had room again](bugs/st9-index-stays-read-only.md)
 - [ST8. A node with a hung disk stopped following the map](bugs/st8-hung-disk-stops-the-map.md)

@@ -40,6 +40,6 @@ These are single runs.
 - A replica whose primary is bare too says that all mail can be read. Only the primary knows better. (That was S12. It now tells its replicas four times a second.)
 - A seed that moves to another disk leaves its unfinished pack behind, for `disk clean`.
 - A node that starts empty took 3 MB less from its seeded packs than they held. We think that its import begins before it knows that it takes packs. Once all had aged, the three copies counted the same live bytes.
-- By reading: a daemon that falls back on its previous settings forgets the disks that were added since the last reload.
+- By reading: a daemon that falls back on its previous settings forgets the disks that were added since the last reload. That was J9, and ec6424c6 has fixed it as O20.
 
 Nothing here ran on a disk that hangs in the kernel, or lost power.
