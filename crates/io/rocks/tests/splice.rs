@@ -52,7 +52,10 @@ impl Large {
         let mut options = rocksdb::Options::default();
         options.set_target_file_size_base(MIB as u64 / 2);
         let index = rocksdb::DB::open(&options, disk.path().join("shared/index")).unwrap();
-        index.compact_range(None::<&[u8]>, None::<&[u8]>);
+        // A flush that comes late makes a single table, which would otherwise only be moved down.
+        let mut rewrite = rocksdb::CompactOptions::default();
+        rewrite.set_bottommost_level_compaction(rocksdb::BottommostLevelCompaction::Force);
+        index.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &rewrite);
         drop(index);
 
         let mut store = start(&disk, &shelves);
