@@ -68,6 +68,8 @@ pub struct Connection {
     pub dialed: bool,
     pub address: SocketAddr,
     pub since: Instant,
+    /// How long its dial took to be answered, if it was dialled.
+    pub round_trip: Duration,
     /// What epoll is watching it for.
     pub interest: EventFlags,
 }

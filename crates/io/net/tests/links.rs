@@ -153,6 +153,28 @@ fn messages_of_every_size_arrive_in_order_when_both_ends_dial_at_once() {
     }
 }
 
+/// At a round trip of 500 ms, a dial is answered after that long, and its hello arrives after 1.25 s.
+#[test]
+fn dials_that_cross_on_a_slow_network_leave_the_lower_nodes_connection() {
+    let (mut one, mut two) = pair(true);
+    let turn = |one: &mut End, two: &mut End, millis: u64| {
+        one.send(TWO, "from one");
+        two.send(ONE, "from two");
+        let now = Instant::default() + Duration::from_millis(1000 + millis);
+        one.turn_at(now);
+        two.turn_at(now);
+    };
+    turn(&mut one, &mut two, 0);
+    let dial = one.sockets()[0];
+    turn(&mut one, &mut two, 500);
+    let start = std::time::Instant::now();
+    while one.inbox.is_empty() || two.inbox.is_empty() || one.sockets() != [dial] {
+        assert!(start.elapsed() < Duration::from_secs(30), "it never happened");
+        turn(&mut one, &mut two, 1250);
+        assert!(one.sockets().contains(&dial), "the lower node has given up its dial");
+    }
+}
+
 #[test]
 fn order_is_kept_as_bulk_and_small_messages_take_turns() {
     for tls in [false, true] {

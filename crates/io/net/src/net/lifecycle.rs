@@ -16,7 +16,7 @@ use std::mem;
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
-use emberfs_types::{Instant, NodeId};
+use emberfs_types::{Instant, LEASE_TERM, NodeId};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -44,6 +44,9 @@ const OPENING_MAX: Duration = Duration::from_secs(2);
 const GREETING_MAX: Duration = Duration::from_secs(10);
 /// Dials from both ends within this time are considered simultaneous.
 const CROSSING: Duration = Duration::from_millis(250);
+/// So many round trips are added to it. The peer may dial until our hello reaches it, and TCP and
+/// TLS hold each hello up for two and a half.
+const CROSSING_TRIPS: u32 = 5;
 /// How long messages wait for a connection. By then they have been sent again or are stale.
 const WAITING_MAX: Duration = Duration::from_millis(500);
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
@@ -93,8 +96,9 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
     }
 
     /// A dial has had its answer.
-    pub(super) fn connected(&mut self, token: u64) -> Result<(), Closed> {
+    pub(super) fn connected(&mut self, token: u64, now: Instant) -> Result<(), Closed> {
         let connection = self.connection(token);
+        connection.round_trip = now - connection.since;
         if let Some(error) = connection.stream.socket.take_error()? {
             return Err(error.into());
         }
@@ -298,8 +302,10 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         } else {
             (Phase::Greeting(Vec::new()), EventFlags::IN)
         };
-        let stream = Stream::new(socket);
-        self.insert(Connection { stream, phase, link, dialed, address, since: now, interest }, now)
+        let (stream, round_trip) = (Stream::new(socket), Duration::ZERO);
+        let connection =
+            Connection { stream, phase, link, dialed, address, since: now, round_trip, interest };
+        self.insert(connection, now)
     }
 
     fn insert(&mut self, connection: Connection, now: Instant) -> io::Result<u64> {
@@ -345,8 +351,10 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         now: Instant,
     ) -> Result<(), Closed> {
         if let Some(existing) = self.peer(peer).link(lane).connection {
-            let Connection { dialed, since, .. } = self.connections[&existing];
-            if dialed && self.identity.node < peer && now - since < CROSSING {
+            let Connection { dialed, since, round_trip, .. } = self.connections[&existing];
+            // A pause of this node looks like a long round trip.
+            let crossing = (CROSSING + round_trip * CROSSING_TRIPS).min(LEASE_TERM);
+            if dialed && self.identity.node < peer && now - since < crossing {
                 return Err(Closed::Superseded);
             }
             self.close(existing, &Closed::Superseded, now);

@@ -194,7 +194,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         }
         let Some(connection) = self.connections.get(&token) else { return };
         let (result, write) = match connection.phase {
-            Phase::Dialing => (self.connected(token), true),
+            Phase::Dialing => (self.connected(token, now), true),
             Phase::Greeting(_) => (self.greet(token, now, inbox), true),
             Phase::Open(_) => (self.read(token, now, inbox), flags.contains(EventFlags::OUT)),
         };
