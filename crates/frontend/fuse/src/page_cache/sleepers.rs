@@ -34,6 +34,7 @@ const AT_DIRECTORY: &[&str] = &[
     "__start_renaming",
     "d_alloc_parallel",
     "filename_create",
+    "filename_unlinkat",
     "lock_rename",
     "lock_two_directories",
     "lookup_open",
@@ -102,7 +103,8 @@ pub fn thread_start(tid: u32) -> Option<Instant> {
 fn wanted_by(tid: u32) -> Option<Wanted> {
     let place = field(tid, "wchan", "");
     let place = place.split('.').next().unwrap_or_default();
-    let (number, registers) = registers(tid).unwrap_or_default();
+    // A thread that is running again has not slept for a lock that is still held.
+    let (number, registers) = registers(tid)?;
     match (number, &registers[..]) {
         _ if AT_NODE.contains(&place) => None,
         // A thread of the kernel.
@@ -151,6 +153,28 @@ fn a_thread_that_sleeps_in_a_call_on_a_descriptor_wants_only_that_inode() {
     assert!(!sleepers.may_want(other, false, 1) && !sleepers.may_want(own, false, tid));
     drop(writer);
     thread.join().unwrap();
+}
+
+/// The daemon's own flushes sleep and wake all the time.
+#[test]
+fn a_thread_that_has_woken_since_it_was_listed_wants_no_lock() {
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    static TID: AtomicU32 = AtomicU32::new(0);
+    let thread = std::thread::spawn(|| {
+        let path = fs::read_link("/proc/thread-self").unwrap();
+        TID.store(path.file_name().unwrap().to_str().unwrap().parse().unwrap(), Relaxed);
+        while TID.load(Relaxed) != 0 {
+            std::hint::spin_loop();
+        }
+    });
+    while TID.load(Relaxed) == 0 {
+        std::thread::yield_now();
+    }
+    let wanted = wanted_by(TID.load(Relaxed));
+    TID.store(0, Relaxed);
+    thread.join().unwrap();
+    assert_eq!(wanted, None);
 }
 
 #[test]
