@@ -211,6 +211,15 @@ mod tests {
         assert!((CALL_DEADLINE..=CALL_DEADLINE + GRACE).contains(&age), "{age:?}");
     }
 
+    /// J15c. Nothing else ends the older one's wait for the lock.
+    #[test]
+    #[should_panic(expected = "the younger has failed early")]
+    fn known_bug_a_rename_that_holds_up_an_older_one_has_its_own_deadline() {
+        let due = Duration::from_millis(1400) + CALL_DEADLINE;
+        let failed = abandoned_after(&[OLDER, YOUNGER], None);
+        assert!(failed.is_none_or(|it| it >= due), "the younger has failed early");
+    }
+
     #[test]
     fn a_rename_that_is_merely_slow_is_abandoned_only_behind_one_that_has_stalled() {
         let mut queue = RenameQueue::default();

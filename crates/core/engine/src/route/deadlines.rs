@@ -50,6 +50,12 @@ impl Pending {
         self.behind.map_or(self.arrived, Stall::began)
     }
 
+    /// Cuts a new call's time short, if it has queued behind one that has just timed out.
+    pub(super) fn follow_timeout(&mut self, shared: &Shared) {
+        let limit = |stall| shared.stalls.drain_deadline(&self.call, self.role, stall, shared.now);
+        self.deadline = self.behind.and_then(limit).unwrap_or(self.deadline);
+    }
+
     /// Whether it is a change that must not be sent again.
     pub(super) fn is_cancelled_change(&self) -> bool {
         self.timeout != Timeout::NotYet && is_change(&self.call.op)
@@ -70,10 +76,10 @@ impl Pending {
 impl Route {
     /// Whether a call that has just arrived has no time left to wait.
     pub(super) fn is_out_of_time(&self, pending: &Pending, shared: &Shared) -> bool {
-        let (Pending { id, call, role, behind, .. }, now) = (pending, shared.now);
+        let (Pending { id, call, behind, deadline, .. }, now) = (pending, shared.now);
         let has_waited_in_vain = |stall: Stall| {
             (self.liveness.has_proved_silent(now) && now >= stall.began() + CALL_DEADLINE)
-                || shared.stalls.would_time_out(call, *role, stall, now)
+                || now >= *deadline
         };
         id.is_some()
             && (self.liveness.refuses(call.op.mutates(), now)

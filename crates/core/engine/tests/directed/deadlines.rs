@@ -341,6 +341,33 @@ fn the_pieces_of_a_large_read_have_five_seconds_together() {
     assert_in_time(&rig, began);
 }
 
+/// NC7. The replies to so many reads would overflow the link's queue.
+#[test]
+fn a_crowd_of_large_reads_asks_for_a_few_megabytes_at_a_time() {
+    let mut rig = Rig::new();
+    let open = rig.create(D);
+    rig.call(open, durable()).unwrap();
+    rig.run(Duration::from_millis(10));
+    let asked = std::rc::Rc::new(std::cell::Cell::new(0));
+    let count = asked.clone();
+    rig.lose(move |from, _, message| {
+        count.set(count.get() + usize::from(message.contains("len: 1048576")));
+        from == D
+    });
+    let read = Op::Read { offset: 0, len: 1 << 20 };
+    let reads = [(); 100].map(|()| rig.begin_mounted(open, read.clone()));
+    rig.run(Duration::from_millis(100));
+    assert_eq!(asked.get(), 8);
+
+    // Reads that wait at the primary, as for a hung disk, keep no other from being sent.
+    rig.lose(|_, _, message| message.contains("len: 1048576"));
+    rig.call_as(PageCacheRole::Uncached, open, Op::Read { offset: 0, len: 1 << 19 }).unwrap();
+    rig.heal();
+    for read in reads {
+        rig.finish(read).unwrap();
+    }
+}
+
 #[test]
 fn the_pieces_of_a_write_that_meet_two_unreachable_holders_have_five_seconds_together() {
     let mut rig = Rig::with_journal(32 << 20);
@@ -525,6 +552,65 @@ fn one_lookup_that_times_out_fails_none_in_another_directory() {
     rig.lose(|_, _, message| message.contains("CallRequest"));
     assert_eq!(rig.call_as(PageCacheRole::Uncached, dirs[0], lookup("mail")), Err(Errno::EIO));
     assert_eq!(delayed(&mut rig, dirs[1], lookup("mail"), 0), Err(Errno::ENOENT));
+}
+
+/// A thread that was last seen 2 s before a change in a directory has timed out. It gives that directory.
+fn young_thread_behind_a_timeout(rig: &mut Rig) -> Open {
+    let dirs = directories(rig, 2);
+    rig.lose(|_, _, message| message.contains("Create"));
+    let older = rig.begin_mounted(dirs[0], create("mail"));
+    rig.run(Duration::from_millis(2400));
+    rig.call_as(PageCacheRole::Uncached, dirs[1], Op::GetAttr).unwrap();
+    assert_eq!(rig.finish(older), Err(Errno::EIO));
+    Open { pid: dirs[1].pid, ..dirs[0] }
+}
+
+#[test]
+fn a_lookup_that_has_time_left_is_tried_although_the_call_ahead_has_timed_out() {
+    let mut rig = Rig::new();
+    let dir = young_thread_behind_a_timeout(&mut rig);
+    rig.heal();
+    rig.run(Duration::from_millis(20));
+    assert_eq!(rig.call_as(PageCacheRole::Uncached, dir, lookup("absent")), Err(Errno::ENOENT));
+}
+
+#[test]
+fn a_young_lookup_that_gets_no_answer_keeps_no_older_call_beyond_five_seconds() {
+    let mut rig = Rig::new();
+    let dir = young_thread_behind_a_timeout(&mut rig);
+    let timed_out = rig.now();
+    rig.lose(|_, _, message| message.contains("CallRequest"));
+    for pid in std::iter::once(dir.pid).chain(5000..5010) {
+        let answer = rig.call_as(PageCacheRole::Uncached, Open { pid, ..dir }, lookup("absent"));
+        assert_eq!(answer, Err(Errno::EIO));
+        let took = rig.now() - timed_out;
+        assert!(took < Duration::from_millis(200), "process {pid} failed after {took:?}");
+    }
+}
+
+/// J15a. A change that is sent and gets no answer fences its process.
+#[test]
+#[should_panic(expected = "the change has failed early")]
+fn known_bug_a_change_that_has_time_left_outlives_the_call_ahead() {
+    let mut rig = Rig::new();
+    let dir = young_thread_behind_a_timeout(&mut rig);
+    rig.heal();
+    rig.run(Duration::from_millis(20));
+    rig.call_as(PageCacheRole::Uncached, dir, create("other"))
+        .expect("the change has failed early");
+}
+
+/// J15b. A thread that has made no request since before a stall may have spent all of it in the kernel.
+#[test]
+#[should_panic(expected = "the call has failed early")]
+fn known_bug_a_thread_that_was_idle_through_a_takeover_has_its_own_deadline() {
+    let mut rig = Rig::new();
+    let dirs = directories(&mut rig, 2);
+    rig.lose(|from, to, _| from == A || to == A);
+    rig.call_as(PageCacheRole::Uncached, dirs[0], Op::GetAttr).unwrap();
+    rig.run(Duration::from_millis(600));
+    let answer = delayed(&mut rig, dirs[1], lookup("absent"), 3000);
+    assert_eq!(answer, Err(Errno::ENOENT), "the call has failed early");
 }
 
 /// The second has its least wait, and then waits for the reply to its cancellation, as the first did.
