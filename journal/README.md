@@ -690,6 +690,10 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [AL4. Threads that shared an offset waited for a frozen daemon in turn](bugs/al4-threads-wait-in-turn.md)
 - [H7-reload. A reload beside a hung disk kept calls without limit](bugs/h7-reload-on-a-hung-disk.md)
 - [Y22. A reload beside an unreachable primary fails calls on sound volumes](bugs/y22-reload-fails-sound-volumes.md)
+- [J15. Calls failed early when a second fault followed a first](bugs/j15-early-errors-at-a-second-fault.md)
+- [NC4. At a round trip of 500 ms, nodes could not connect](bugs/nc4-crossed-dials-on-a-slow-network.md)
+- [NC7. Many large reads overflowed a link's queue](bugs/nc7-reads-overflow-the-link.md)
+- [TC5, TC6 and TC8. An aborted change, a distant takeover, and a late freeze](bugs/tc5-tc6-tc8-limits-of-the-deadline.md)
 - [Y23. Five seeds of the simulator gave an unexplained `EIO`](bugs/y23-five-seeds.md)
 - [AU2, and two other runs of the audit that broke a time limit](bugs/au2-leads-of-the-audit.md)
 - [BD1. Closes were charged for a freeze that had ended](bugs/bd1-closes-inherit-a-freeze.md)
