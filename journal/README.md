@@ -233,6 +233,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [H9. One Maildir drill failed, and its message was not kept](bugs/h9-maildir-drill-failed-once.md)
 - [I1. An import starts afresh after each restart](bugs/i1-import-starts-afresh.md)
 - [K2. A replaced replica was not asked for what the others had lost](bugs/k2-replaced-copy-not-asked.md)
+- [K2b. A bare former member kept the one with the lost blocks from being asked](bugs/k2b-bare-consultant.md)
 - [K4. A takeover failed calls that were already slow](bugs/k4-takeover-fails-slow-call.md)
 - [K7. A fault that ends just as an election begins costs a second lease term](bugs/k7-claim-after-renewal.md)
 - [K12. A shared area that hangs while it is idle delays one call](bugs/k12-idle-disk-hangs.md)
@@ -677,6 +678,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [SE8. One user could fill a node's table of processes](bugs/se8-one-user-fills-the-processes.md)
 - [ST2. A bad sector at the end of a table stopped a node for good](bugs/st2-bad-sector-in-a-table.md)
 - [ST3. A replica that had missed more than its main disk held never caught up](bugs/st3-catch-up-beyond-the-main-disk.md)
+- [Z1. A replica of a large volume keeps falling out of sync](bugs/z1-replica-relapses.md)
 - [ST6. A disk that gave errors took the mount down](bugs/st6-failing-disk-stops-the-mount.md)
 - [ST9, DE4. An index took no writes although its disk had room again](bugs/st9-index-stays-read-only.md)
 - [ST8. A node with a hung disk stopped following the map](bugs/st8-hung-disk-stops-the-map.md)

@@ -766,3 +766,20 @@ fn an_import_waits_for_ageing_while_space_is_low() {
     world.run(ms(5000));
     expect_identical_copies(&mut world);
 }
+
+/// Only one is consulted at a time, and another may have the block.
+#[test]
+fn a_former_member_that_stays_bare_is_consulted_no_longer() {
+    let mut world = with_last_sound_copy_in_a_log(false);
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(10_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+    world.start(C);
+    world.set_bare(C, V, true);
+    world.run(ms(15_000));
+    let reached = stored(&mut world, C).digested;
+    world.run(ms(5000));
+    assert_eq!(stored(&mut world, C).digested, reached, "it is still being consulted");
+    world.set_bare(C, V, false);
+    world.run(ms(120_000));
+    expect_identical_copies(&mut world);
+}
