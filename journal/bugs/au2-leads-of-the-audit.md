@@ -2,7 +2,7 @@
 
 Found by the independent audit at 1156deb3. We replayed the stretch of each plan alone, with the plan's clients, on a busy machine.
 
-## A takeover that was 3 s late (AU2, open)
+## A takeover that was 3 s late (AU2)
 
     3.00 on 5 admin volume move /mnt/emberfs/v5 --to 1; 3.10 pause 5; 3.60 pause 2; 9.00 resume 5; 9.60 resume 2
 
@@ -11,10 +11,14 @@ In seed 917303 no fsync returned until 2.99 s after the lease's end. One replay 
 A handover first records which nodes have callbacks, and then releases the lease. The next primary waits a term for each recorded node that does not answer, since a callback may outlast a released lease.
 Here the lease was never released. It ran out, and every callback with it, so the second wait was needless.
 
-The winner of an election cannot tell that. A voter may hear of a release after its pre-vote, and a primary that has never served releases its lease as unplanned.
-To skip the wait after every unplanned election would therefore allow stale reads. A fix needs each vote to say whether its promise ran out in full, which is a new message. We did not build it.
+At first we thought that the winner of an election cannot tell that. A voter may hear of a release after its pre-vote, and a primary that has never served releases its lease as unplanned.
+To skip the wait after every unplanned election would therefore allow stale reads.
 
-`known_bug_a_takeover_after_an_unfinished_handover_does_not_wait_for_a_second_lost_node` shows it, and `a_takeover_does_not_wait_for_the_callbacks_of_a_second_lost_node` is its control.
+But a vote already carries any release that its voter knows of, and a voter forgets one only when a later epoch is won. So the winner now skips the wait if its epoch directly follows the last primary's,
+no vote has a release, and it has followed that primary for a term, in which any earlier lease has ended. No message changed, and the fix costs nothing.
+The wait remains if the election needed a second epoch, or if the winner has just restarted. The audit's plan was not run again.
+
+`a_takeover_after_an_unfinished_handover_does_not_wait_for_a_second_lost_node` was the expected failure, and `a_takeover_does_not_wait_for_the_callbacks_of_a_second_lost_node` is its control.
 
 ## Calls of 5.6 s in a reload without etcd
 

@@ -25,6 +25,8 @@ pub(crate) struct Promotion {
     pub planned: bool,
     /// Until when nodes may rely on an earlier primary's lease, which was released early.
     pub old_lease: Instant,
+    /// Every earlier volume lease has run out in full, and every callback with it.
+    pub has_lease_run_out: bool,
 }
 
 impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {

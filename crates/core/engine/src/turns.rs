@@ -193,10 +193,28 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     fn handle_notice(&mut self, notice: Notice) {
         let node = self.shared.config.node;
         match notice {
-            Notice::Promoted { volume, epoch, tail, previous, planned, old_lease } => {
+            Notice::Promoted {
+                volume,
+                epoch,
+                tail,
+                previous,
+                planned,
+                old_lease,
+                has_lease_run_out,
+            } => {
                 tracing::info!(%volume, %epoch, previous = previous.map(|it| it.0), planned, "now the primary");
                 let failed_primary = previous.filter(|&previous| !planned && previous != node);
-                self.promote(volume, Promotion { epoch, tail, failed_primary, planned, old_lease });
+                self.promote(
+                    volume,
+                    Promotion {
+                        epoch,
+                        tail,
+                        failed_primary,
+                        planned,
+                        old_lease,
+                        has_lease_run_out,
+                    },
+                );
             }
             Notice::Deposed { volume, planned } => {
                 tracing::info!(%volume, planned, "no longer the primary");

@@ -100,7 +100,8 @@ pub enum Notice {
     /// after the last reported digest. They are all committed, and the last is the new epoch's
     /// no-op record. `previous` is the former primary. If the change was `planned`, that node
     /// released its lease with everything committed. If its daemon restarted and released the lease early,
-    /// other nodes may still rely on that `old_lease` until the time given.
+    /// other nodes may still rely on that `old_lease` until the time given. `has_lease_run_out` is set only if
+    /// no release has cut short a lease that would otherwise still be valid.
     Promoted {
         volume: VolumeId,
         epoch: Epoch,
@@ -108,6 +109,7 @@ pub enum Notice {
         previous: Option<NodeId>,
         planned: bool,
         old_lease: Instant,
+        has_lease_run_out: bool,
     },
     /// This node no longer serves the volume. Unless the change was `planned`, records that have
     /// not been reported as committed may or may not survive.

@@ -297,9 +297,7 @@ fn a_takeover_does_not_wait_for_the_callbacks_of_a_second_lost_node() {
     sync_after_takeover(false);
 }
 
-/// AU2.
 #[test]
-#[should_panic(expected = "the takeover was late")]
-fn known_bug_a_takeover_after_an_unfinished_handover_does_not_wait_for_a_second_lost_node() {
+fn a_takeover_after_an_unfinished_handover_does_not_wait_for_a_second_lost_node() {
     sync_after_takeover(true);
 }
