@@ -33,7 +33,7 @@ A `volume move` took about three times as long with 40 to 60 ms. By the code, a 
 
 `damage_to_a_flush_just_before_a_crash_is_reported`, which was an expected failure, and `damage_to_a_record_that_was_copied_forward_last_is_reported`.
 
-The new timing made seed 18 of the simulator's `--packs` refill a disk with 17 MB in chunks of 4 KiB. That alone took 18.4 of the 20 s that a recovery may take. If an import is still under way then, the limit is now twice the time of its jobs.
+The new timing made seed 18 of the simulator's `--packs` refill a disk with 17 MB in chunks of 4 KiB. That alone took 18.4 of the 20 s that a recovery may take. We raised the limit, against our rule, and have since restored it. Seed 18 and 1,500 more now pass, but only because timing has changed. `known_bug_an_emptied_disk_is_refilled…` keeps its cluster as an expected failure (W26b).
 
 The simulator's `damage_journals` stays as it is. Its seed 71032257 is not this bug: there the damage was reported, and the only sound record was on a replaced copy, which cannot offer records.
 

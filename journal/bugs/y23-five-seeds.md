@@ -28,4 +28,4 @@ About 20 more readings of the map for each such tag, in the first minute of an o
 
 `a_revocation_soon_finds_a_volume_that_has_moved_since_the_first_reading_of_the_map` in the engine. With the same rule, 1156deb3 passes seed 530052125.
 `no_call_fails_after_recovery_in_the_seeds_where_one_did` keeps the five seeds, but they passed before this fix too.
-`known_bug_a_call_waits_while_the_replies_that_a_cut_held_back_are_arriving` shows the cause of 520014785. The other three have no such test.
+`known_bug_a_call_waits_while_the_replies_that_a_cut_held_back_are_arriving` shows the cause of 520014785. Seed 520096715 has begun to fail again, and is now the expected failure `known_bug_a_read_succeeds_once_the_former…`. A change of timing can make it pass without a fix. The other two have no such test.

@@ -57,7 +57,7 @@ Only the tests marked "ran" were run. The rest was judged by reading, and nothin
 ## Loosened since that list
 
 00bfd145 raised the simulator's limit for recovery from 20 s to twice the time of the longest import, if that is more, after a seed of `--packs` had failed.
-The new limit applies in every mode, and whether or not an import is under way. This review only read that change.
+The new limit applies in every mode, and whether or not an import is under way. This review only read that change. The limit is now 20 s again (W26b).
 
 ## Restored since that review
 
