@@ -20,7 +20,12 @@ If the count of what goes is inexact, both also count what is left, and take the
 
 ## Cost
 
-Under a quota, such a call on a file with holes can wait for up to 192 reads of the index, and more between undigested writes. A truncation to nothing reads none.
+Under a quota, such a call on a file with holes can wait for up to 192 reads of the index. A truncation to nothing reads none.
+
+## A regression (UL4)
+
+At first the limit of 64 reads began again at each undigested write, as it does for a seek. The independent test of that fix truncated a file of 300,000 pieces, and got `EIO` after 4.3 s.
+The limit now covers a whole count. `a_truncation_waits_for_few_reads_however_many_writes_are_undigested` failed before that.
 
 ## What remains
 

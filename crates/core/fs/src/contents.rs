@@ -13,6 +13,7 @@ use bytes::Bytes;
 use emberfs_types::{Change, Errno, IO_MAX, Index, Kind, Query, Reading, Reply, SharedArea, Write};
 
 use crate::fetches::Miss;
+use crate::seek::Effort;
 use crate::transaction::{File, Outcome, Stop, Transaction, require};
 use crate::{FILE_MAX, access};
 
@@ -103,7 +104,8 @@ impl<A: SharedArea> Transaction<'_, A> {
 
     /// A lower bound on the data in a range, for a file that has holes. Any other file needs none.
     fn replaced_data(&self, file: &File, range: Range<u64>, may_wait: bool) -> Outcome<u64> {
-        Ok(if has_holes(file) { self.count_data(file, range, may_wait)?.at_least } else { 0 })
+        let effort = if may_wait { Effort::Whole } else { Effort::Cached };
+        Ok(if has_holes(file) { self.count_data(file, range, effort)?.at_least } else { 0 })
     }
 
     /// An upper bound on the data that is left without a range. Only a quota is worth a wait for
@@ -115,8 +117,9 @@ impl<A: SharedArea> Transaction<'_, A> {
         } else if !has_holes(file) {
             return Ok(stored);
         }
-        let count = |range: Range<u64>| match self.count_data(file, range.clone(), has_quota) {
-            Err(Stop::Missed(Miss::Damaged(_))) => self.count_data(file, range, false),
+        let effort = if has_quota { Effort::Bounded } else { Effort::Cached };
+        let count = |range: Range<u64>| match self.count_data(file, range.clone(), effort) {
+            Err(Stop::Missed(Miss::Damaged(_))) => self.count_data(file, range, Effort::Cached),
             counted => counted,
         };
         let removed = count(range.clone())?;

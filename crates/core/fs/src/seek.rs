@@ -19,6 +19,17 @@ struct Pass {
     queries: usize,
 }
 
+/// How far a pass goes to learn what is stored.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effort {
+    /// It waits for no read.
+    Cached,
+    /// It waits for at most [`QUERIES_MAX`] reads in all. A call is planned afresh after each.
+    Bounded,
+    /// It waits for that many between any two undigested changes.
+    Whole,
+}
+
 /// Bounds on the bytes of data in a range.
 #[derive(Default)]
 pub(crate) struct DataCount {
@@ -32,7 +43,7 @@ impl<A: SharedArea> Transaction<'_, A> {
         let (size, mut pass) = (file.inode.size, Pass::default());
         require(offset < size, Errno::ENXIO)?;
         while offset < size {
-            let (is_data, end) = self.span_at(file, offset, &mut pass, true)?;
+            let (is_data, end) = self.span_at(file, offset, &mut pass, Effort::Whole)?;
             if is_data.unwrap_or(true) != hole {
                 return Ok(Reply::Offset(offset));
             }
@@ -43,12 +54,12 @@ impl<A: SharedArea> Transaction<'_, A> {
     }
 
     /// How many bytes of a range are data. The bounds differ if the file has very many holes
-    /// there, or if the shared area would have to be waited for and `may_wait` is false.
-    pub fn count_data(&self, file: &File, range: Range<u64>, may_wait: bool) -> Outcome<DataCount> {
+    /// there, or if the answer would take more `effort`.
+    pub fn count_data(&self, file: &File, range: Range<u64>, effort: Effort) -> Outcome<DataCount> {
         let (mut offset, end) = (range.start, range.end.min(file.inode.size));
         let (mut count, mut pass) = (DataCount::default(), Pass::default());
         while offset < end {
-            let (is_data, until) = self.span_at(file, offset, &mut pass, may_wait)?;
+            let (is_data, until) = self.span_at(file, offset, &mut pass, effort)?;
             let len = until.min(end) - offset;
             count.at_least += if is_data == Some(true) { len } else { 0 };
             count.at_most += if is_data == Some(false) { 0 } else { len };
@@ -63,13 +74,15 @@ impl<A: SharedArea> Transaction<'_, A> {
         file: &File,
         offset: u64,
         pass: &mut Pass,
-        may_wait: bool,
+        effort: Effort,
     ) -> Outcome<(Option<bool>, u64)> {
         let tail = &self.volume.tail;
         let changed = tail.file(file.id).and_then(|it| it.extents.first_ending_after(offset));
         let unchanged_until = match changed {
             Some((span, is_data)) if span.start <= offset => {
-                pass.queries = 0;
+                if effort != Effort::Bounded {
+                    pass.queries = 0;
+                }
                 return Ok((Some(is_data), span.end));
             }
             changed => changed.map_or(u64::MAX, |(span, _)| span.start),
@@ -85,7 +98,7 @@ impl<A: SharedArea> Transaction<'_, A> {
                     pass.stored = data.unwrap_or(u64::MAX..u64::MAX);
                 }
                 Some(Ok(_)) => unreachable!("a reading is of its query's kind"),
-                Some(Err(miss)) if may_wait => return Err(miss.into()),
+                Some(Err(miss)) if effort != Effort::Cached => return Err(miss.into()),
                 _ => return Ok((None, unchanged_until)),
             }
         }

@@ -339,3 +339,20 @@ fn known_bug_a_cut_amid_hundreds_of_pieces_is_counted_exactly() {
     primary.run(file, &truncate(1500)).unwrap();
     assert_eq!(primary.stat(file).stored, 100, "TC3b");
 }
+
+#[test]
+fn a_truncation_waits_for_few_reads_however_many_writes_are_undigested() {
+    let (mut primary, file) = sparse_file(&(0..3000).step_by(200).collect::<Vec<_>>());
+    for offset in (0..3000).step_by(20) {
+        primary.run(file, &write(Some(offset), "b")).unwrap();
+    }
+    let mut reads = 0;
+    while let Err(Miss::Cold(query)) = primary.try_plan(&process(1), file, &truncate(10)) {
+        primary.begin_fetch(&query);
+        primary.end_fetches();
+        reads += 1;
+    }
+    assert!(reads < 200, "{reads}");
+    primary.run(file, &truncate(10)).unwrap();
+    assert_eq!(primary.stat(file).stored, 5);
+}
