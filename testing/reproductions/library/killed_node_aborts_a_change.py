@@ -29,7 +29,7 @@ def case():
     answers = [process.answer() for process in (writer, linker, mover)]
     rig.until("the volume", lambda: rig.serves(far))
     made = [rig.contents(f"{far}/c/box") == b"mail", os.path.exists(f"{far}/a/new"), os.path.exists(f"{far}/b/new")]
-    wrong = [rig.failed(answer) and answer != "EIO" and is_made for answer, is_made in zip(answers, made)]
+    wrong = [rig.failed(answer) and answer != "EIO" and is_made for answer, is_made in zip(answers, made, strict=True)]
     return not any(wrong), f"write, link and rename gave {answers}; made: {made}"
 
 
