@@ -1,6 +1,6 @@
 # NC7. Many large reads overflowed a link's queue
 
-Found by the independent test of the core of release 0.4.
+Found by the independent test of the core of release 0.4. It is open.
 
 ## How it showed
 
@@ -10,16 +10,15 @@ Found by the independent test of the core of release 0.4.
 
 A route sent every read at once. The replies exceeded the link's queue of 32 MiB, which dropped 3,138 messages. The replies to renewals share that queue, so the primary seemed silent.
 
-## Fix
+## A fix that we undid
 
-A route has about 8 MiB of large reads on their way at most, and keeps the rest. A read stops counting once a later renewal has been answered, since it is then waiting at the primary. So reads from a hung disk do not keep others out.
+We let a route have only 8 MiB of large reads on their way. None of 1,044 reads then failed, and no message was dropped.
 
-## Cost
+But a route knows only the length that is asked for. The independent test of that fix had 600 threads read 2 kB each into buffers of 1 MiB, at a round trip of 80 ms.
+They went eight at a time, and a quarter of them failed (UF2). Small messages are the common case, so that was worse.
 
-A node reads at most 8 MiB of one volume in a round trip. We did not measure the effect on a fast link.
-
-The limit is for each volume, and a shard's volumes share a link, so readers in five of them can still overflow it. A read that queues for over 4.4 s still fails. Both are from reading (NC7r).
+A fix must count the replies' real sizes, which only the primary knows.
 
 ## Test
 
-`a_crowd_of_large_reads_asks_for_a_few_megabytes_at_a_time` in the engine. In case NC7, none of 1,044 reads fails, and no message is dropped.
+Case NC7, and `known_bug_a_crowd_of_large_reads_fits_its_link` in the engine. For UF2, its case and `reads_of_a_small_file_into_large_buffers_do_not_take_turns`.
