@@ -16,8 +16,8 @@ pub enum Unsupported {
     #[error("Linux {0} is too old for a node: install 6.16 or later")]
     OldKernel(String),
     #[error(
-        "a node needs CAP_SYS_ADMIN and CAP_SYS_PTRACE, and this process lacks {0}: \
-         run it as root, and in a container add both capabilities"
+        "a node needs CAP_SYS_ADMIN, CAP_SYS_PTRACE and CAP_DAC_READ_SEARCH, and this process lacks {0}: \
+         run it as root, and in a container add those capabilities"
     )]
     Capability(&'static str),
     #[error(
@@ -52,9 +52,11 @@ pub fn check_privileges() -> Result<(), Unsupported> {
     let needed = [
         (CapabilitySet::SYS_ADMIN, "CAP_SYS_ADMIN"),
         (CapabilitySet::SYS_PTRACE, "CAP_SYS_PTRACE"),
+        // A caller's `stack` and `syscall` in `/proc` are private to its user. Either of these will do.
+        (CapabilitySet::DAC_READ_SEARCH | CapabilitySet::DAC_OVERRIDE, "CAP_DAC_READ_SEARCH"),
     ];
     let has_stacks = fs::read("/proc/self/stack").is_ok() && Path::new("/proc/kallsyms").exists();
-    if let Some((_, name)) = needed.into_iter().find(|it| !held.contains(it.0)) {
+    if let Some((_, name)) = needed.into_iter().find(|it| !held.intersects(it.0)) {
         Err(Unsupported::Capability(name))
     } else if fs::read("/proc/sys/kernel/yama/ptrace_scope").is_ok_and(|it| it == b"3\n") {
         Err(Unsupported::NoTracing)
