@@ -615,6 +615,9 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [RL8. Sieve skipped a filter as its node started](bugs/rl8-sieve-skips-filter.md)
 - [RL7. At a quota, Dovecot renumbered messages and Sieve misfiled them](bugs/rl7-dovecot-at-a-quota.md)
 - [TL2. A file with `O_NOFOLLOW` lost its locks and its fence in an upgrade](bugs/tl2-nofollow-loses-locks.md)
+- [UL1. inotify missed writes to a file that was upgraded by its reserved name](bugs/ul1-upgrade-hides-writes.md)
+- [UL2. A node with only the documented capabilities refused other users' calls](bugs/ul2-missing-capability.md)
+- [UL3. An old library gives false errors for changes in an open directory](bugs/ul3-old-library-in-open-directory.md)
 - [LI2r, J5, J6. Three suspected bugs of the library](bugs/li2r-suspects-in-the-library.md)
 - [TL4. A cut during an expunge mangled another message of an mbox](bugs/tl4-cut-mangles-mbox.md)
 - [BM7. A slow `open` can miss a removed file](bugs/bm7-open-misses-a-removed-file.md)

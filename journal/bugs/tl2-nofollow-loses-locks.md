@@ -18,6 +18,7 @@ After any upgrade by path, the library now looks the reserved name up again, as 
 ## Cost
 
 `/proc/self/fd` shows the reserved name for such a file (L16). An upgrade by path takes one more lookup.
+The reserved name also hid writes from inotify, so [UL1](ul1-upgrade-hides-writes.md) brought the walk back.
 
 ## Test
 

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use emberfs_shm::{FileCall, Outcome, Probe, Request, now};
-use emberfs_types::{CALL_DEADLINE, Errno, WAIT_MAX};
+use emberfs_types::{CALL_DEADLINE, Errno, Version, WAIT_MAX};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, StatxFlags};
 use rustix::fs::{fcntl_setfl, fstat, open, seek, statx};
 use rustix::io::{Errno as Raw, FdFlags, fcntl_getfd};
@@ -192,14 +192,19 @@ fn failure(error: Raw) -> Errno {
 pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Errno> {
     let (mount, flags) = (lazy.key().mount, status_flags(lazy) | OFlags::CLOEXEC);
     let probe = Probe::Upgrade { file: lazy.file(), open: lazy.open() };
-    let connection = || process.with_connection(lazy.key(), |it| Some(it.serial));
+    let connection = || process.with_connection(lazy.key(), |it| Some((it.serial, it.version)));
     let open = |flags| process.mounts.open_probe(mount, &[probe], flags);
     let before = connection();
-    // No link in `/proc` passes `O_NOFOLLOW`, and no later call can add it.
-    let named = (!flags.contains(OFlags::NOFOLLOW)).then(|| find_by_kept_path(lazy)).flatten();
+    let must_walk = flags.contains(OFlags::NOFOLLOW);
+    // A node of release 0.4 forgets an upgrade at the thread's next lookup.
+    let may_walk = before.is_some_and(|(_, version)| version >= Version::V4);
+    let named = (may_walk || !must_walk).then(|| find_by_kept_path(lazy)).flatten();
     let by_name = named.and_then(|named| {
-        // The node takes the thread's next open of the file for the upgrade, unless another lookup comes first.
+        // The node takes the thread's next open of the file for the upgrade.
         open(OFlags::PATH | OFlags::CLOEXEC).ok()?;
+        if must_walk {
+            return open_kept_path(lazy, flags);
+        }
         let number = rustix::path::DecInt::from_fd(&named);
         let link = b"/proc/thread-self/fd/".iter().chain(number.as_bytes()).copied();
         rustix::fs::open(ShortPath::<32>::collect(link)?.as_bytes(), flags, Mode::empty()).ok()
@@ -237,6 +242,20 @@ fn find_by_kept_path(lazy: &LazyFile) -> Option<OwnedFd> {
     let path = CStr::from_bytes_until_nul(&path).ok().filter(|it| !it.is_empty())?;
     let found = open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
     is_on(found.as_fd(), lazy.key().mount.device, lazy.file().number()).then_some(found)
+}
+
+/// Opens a file by its path again, for `O_NOFOLLOW`, which no link in `/proc` passes and no later call can add.
+#[inline(never)]
+fn open_kept_path(lazy: &LazyFile, flags: OFlags) -> Option<OwnedFd> {
+    let path = lazy.kept_path();
+    let path = CStr::from_bytes_until_nul(&path).ok()?;
+    let found = open(path, flags | OFlags::NONBLOCK | OFlags::NOCTTY, Mode::empty()).ok()?;
+    if is_on(found.as_fd(), lazy.key().mount.device, lazy.file().number()) {
+        return Some(found);
+    }
+    // Another file has only just taken the name. Closing it would drop the process's locks on it.
+    std::mem::forget(found);
+    None
 }
 
 /// Opens a lazy directory by its current path, so that the kernel's dentry tree has it in the right

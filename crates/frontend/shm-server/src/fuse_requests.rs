@@ -72,6 +72,10 @@ pub fn is_exit_guard(file: FileId) -> bool {
     file.volume == VolumeId::RESERVED && file.inode.0 & !u64::from(u32::MAX) == LOCK_OWNER_INODE
 }
 
+fn is_in_upgrade(thread: u32) -> bool {
+    emberfs_host::ProcStatus::blocked_signals(thread).is_some_and(emberfs_shm::is_upgrade_mask)
+}
+
 fn pseudo_file(inode: u64) -> Reply {
     let kind = if inode & LOCK_OWNER_INODE == 0 { Kind::Directory } else { Kind::File };
     let mode = if kind == Kind::Directory { 0o333 } else { 0 };
@@ -115,8 +119,13 @@ impl Server {
         }
         let answer = match (&call.op, call.handle) {
             (Op::Lookup(name), _) => {
-                self.upgrades.retain(process, |&(_, thread)| thread != Some(origin.thread));
-                match Probe::from_name(name.as_bytes()) {
+                let probe = Probe::from_name(name.as_bytes());
+                // An upgrade may walk its file's path. Any other lookup shows that the thread has given it up.
+                self.upgrades.retain(process, |&(_, thread)| {
+                    thread != Some(origin.thread)
+                        || (probe.is_none() && is_in_upgrade(origin.thread))
+                });
+                match probe {
                     // The kernel then has the directory under its last parent, so `..` is right.
                     Some(Probe::Upgrade { file, open })
                         if self.directories.was_removed_from(file, call.file)
