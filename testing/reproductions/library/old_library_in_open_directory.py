@@ -23,7 +23,7 @@ def case():
     if rig.VARIANT != "moving":
         os.chmod(far, 0o700)
     else:
-        (mover := rig.Process()).begin(f"[os.rename(f'{far}/d{{n}}', f'{far}/d{{n + 1}}') for n in range(20000)] and 0")
+        rig.Process().begin(f"[os.rename(f'{far}/d{{n}}', f'{far}/d{{n + 1}}') for n in range(20000)] and 0")
         time.sleep(0.3)
     answers = collections.Counter(job.ask(f"os.mkdir('x', dir_fd={fd}) or os.rmdir('x', dir_fd={fd})") for fd in fds)
     return list(answers) == [None], f"the answers were {dict(answers)}"
