@@ -13,9 +13,13 @@ The library's write can wait without limit, so signals are open during it, and t
 | Hold signals back, and look for them, as a wait for a lock does. | With threads, the kernel gives the signal to another thread, and the transfer is never interrupted. |
 | Write without waiting, and wait in `ppoll`. | Named pipes and terminals have no such write. And `ppoll` does not say whether the handler had `SA_RESTART`. |
 
+The design to try has the kernel advance the offset: upgrade the source, and let the call through if it is read-only. That leaves only writable sources, until BM5 is fixed.
+
 ## J5: the library's numbers
 
 Case J5 polls eight numbers that the program has not opened, and four pass for open. The [race with `dup2`](library-descriptor-numbers.md#what-remains) was not run, and no fix was built.
+The hooks of `poll`, `select` and `posix_spawn` could treat the library's numbers as closed, though `poll` would need a copy of its array.
+The race needs a lock that `dup2` shares with every short-lived descriptor of the library. Raw system calls will see those numbers for as long as it has any descriptor.
 
 ## J6: a mount that the table lacks
 

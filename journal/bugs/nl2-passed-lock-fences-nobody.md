@@ -17,7 +17,9 @@ An inspection clears only the changes that had arrived before it began. A proces
 At first we applied that rule only once a lock might be lost. Such a worker's change then had no tag if it was sent while the lock was sure to be held, and a second fault could delay it until the lock had passed on.
 We had drawn back because `a_change_that_has_been_sent_is_made_before_the_lock_passes_on` failed. But that test ended its process before the change had been sent, and an unsent change of a dead process may be dropped.
 
-A process that is handed a descriptor whose lock is already lost can still read other files until its next change, which fails.
+A process that is handed a descriptor whose lock is already lost can still read other files until its next change, which fails (NL2e, open).
+No fix was built. The node does not see `SCM_RIGHTS`, so while a descriptor with a lost lock is open, every read would have to wait for an inspection as changes do, and no process could use its cache.
+One forgotten descriptor would slow the whole node. A cheaper part to try first: the library tells the node when `recvmsg` has brought it a descriptor.
 
 ## Cost
 

@@ -14,6 +14,8 @@ We did not send every node all of its own writes, since each local write would t
 **SH6c.** A node was restarted while a process kept the old mount busy, so the kernel raised no `IN_UNMOUNT`. The invalidator now raises a last rescan as the mount ends, and answers its requests itself.
 It reads the watches from a file that the daemon keeps, since a sweep would delay every stop. Only a false `IN_DELETE_SELF` could end such a watch, and a program might then delete its own copy, so we did not send that.
 If all of a node's processes are killed at once, the connection is aborted, and no call that raises such an event can succeed on it any more. That stays open, as case SH6e.
+Only a surviving holder of `/dev/fuse` could help. The design to try is systemd's store of descriptors: the next supervisor takes the old connection, raises the last rescans, and ends it.
+Calls would hang until then, and so break the limit of 5 s if the node does not come back. It has not been built.
 
 **SH6d.** A change that came through a [substitute](f8-moved-directory-estale.md) raised its event on that inode, which nobody watched. It now gives the directory a rescan, and so does a write to a file whose dentry is in a substitute.
 The same mistake made a watch deaf if it was added on a substitute. That call now gives `ESTALE`.

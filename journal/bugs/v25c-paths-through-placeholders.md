@@ -18,6 +18,8 @@ It now does. If the kernel gives `ENOTDIR` for a call on a path that the library
 
 The result of `access`, `chmod` or `utimes` does not show that the link ended at a placeholder (case V25h), and forwarded calls such as `chdir` never return to the library.
 It would have to walk each path beforehand. On the mount that walk could double a call's 5 s, and use up the error of a fence.
+The design to try is a walk that cannot wait for the node: `openat2` with `O_PATH` and `RESOLVE_CACHED`. That gives `EAGAIN` at a link in `/proc`, and the library would then upgrade every descriptor.
+It also gives that for any name that is not cached, so many upgrades would be needless, and each call on a path outside the mount would cost two more. It has not been built.
 
 ## Cost
 
