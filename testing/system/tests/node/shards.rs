@@ -1,9 +1,10 @@
 //! Volumes in every shard, on nodes whose numbers of engine threads differ and change.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::fs::FileExt;
-use std::process::Command;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -11,6 +12,7 @@ use std::thread;
 use emberfs_admin::{Config, FlushMethod};
 use emberfs_harness::{Cluster, Direction, Signal, wait_for};
 use emberfs_types::ShardId;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::{assert_everywhere, config, mail, small_cluster, status};
 
@@ -96,11 +98,22 @@ fn confirmed_mail_outlives_crashes_that_change_the_threads_and_the_way_of_flushi
     }
 }
 
+/// Has a new process create a file, and copies its descriptor. That process ends with its standard input.
+fn create_in_child(path: &Path) -> (File, Child) {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"exec 3>"$0"; echo; read -r _"#]).arg(path);
+    let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let pidfd = pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).unwrap();
+    (pidfd_getfd(pidfd, 3, PidfdGetfdFlags::empty()).unwrap().into(), child)
+}
+
 #[test]
 fn a_restart_fences_the_lock_holders_of_each_shard_and_nobody_else() {
     let cluster = cluster();
-    let open = |volume| File::create(cluster.mount(1).join(name(volume))).unwrap();
-    let mut files: Vec<_> = (0..VOLUMES).map(open).collect();
+    // A descriptor that the holder had opened itself would be fenced for everybody (TL3).
+    let open = |volume| create_in_child(&cluster.mount(1).join(name(volume)));
+    let (mut files, _openers): (Vec<_>, Vec<_>) = (0..VOLUMES).map(open).unzip();
     files.iter().step_by(2).for_each(|file| file.lock().unwrap());
     cluster.kill(1).unwrap();
     cluster.start(1).unwrap();
