@@ -2,7 +2,10 @@
 """With no fault, 600 threads on one server each read one message of 2 kB into a buffer of 1 MiB. The primary is a round trip of 80 ms away.
 That is 1.2 MB in all. Right: no read fails. Control: the buffer has 32 KiB. VARIANT: THREADS,KIB,ROUND_TRIP_MS."""
 
-import mmap, os, threading, time
+import mmap
+import os
+import threading
+import time
 
 import rig
 from faults import Wire
