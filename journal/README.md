@@ -646,6 +646,10 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [J28, J1. An unlock overlooked a dying descendant whose ancestors were unknown](bugs/j28-unknown-ancestors.md)
 - [D2. A process with over 256 threads could read on after losing a lock, without any error](bugs/d2-many-threads-lift-a-fence.md)
 - [AR1. A restore of one volume at a time still lacked a moved home](bugs/ar1-restore-by-volumes-lacks-a-home.md)
+- [UT1. A restore of one volume filled the root volume, or failed while that was down](bugs/ut1-restore-fills-the-root-volume.md)
+- [UT2. An interrupted creation of nested volumes could not be resumed](bugs/ut2-resume-of-nested-volumes.md)
+- [UT3. The smaller side of a partition gave up a healthy rack](bugs/ut3-smaller-side-gives-up-a-rack.md)
+- [UT5. `locate` waited out a takeover, and named the deposed primary](bugs/ut5-locate-names-a-deposed-primary.md)
 - [AR2. `undelete` skipped the mail of a home that had taken an erased name](bugs/ar2-undelete-skips-a-renamed-home.md)
 - [AR3. A backup of a half-restored tree passed for other paths](bugs/ar3-half-restored-tree-passes.md)
 - [AR4. After its marker was removed, a restore left the home root's](bugs/ar4-home-stays-roots.md)

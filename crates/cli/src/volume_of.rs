@@ -57,7 +57,8 @@ pub fn volume_by_node(path: &Path, may_wait: bool) -> Result<Placement> {
         let (path, above) = (safe(path), located.path);
         bail!("cannot tell whether {path} is in the volume {above}, or in a newer one: {doubt}");
     }
-    Ok(located)
+    // The lookups may have waited for a new primary.
+    Ok(admin::locate(path)?)
 }
 
 /// Whether `path` names the volume's top directory.

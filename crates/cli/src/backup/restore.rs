@@ -110,6 +110,12 @@ impl Restore {
         };
         let lock_files = &self.lock_files()?;
         let mount = self.mount_if_in_place();
+        let is_new_site = |mount: &mounts::Mount| {
+            let is_own = |own| plan.backups().iter().all(|it| it.origin.cluster == own);
+            !cluster_of(&mount.point).is_ok_and(is_own)
+        };
+        // In a site that is running, the root volume may be down, and its quota is for its own mail.
+        let top = mount.as_ref().filter(|it| it.root == Path::new("/") && is_new_site(it));
         let options = RestoreOptions {
             overwrite: self.overwrite,
             allow_missing_volumes: self.allow_missing_volumes,
@@ -118,7 +124,7 @@ impl Restore {
                 _ => eprintln!("Skipped {}: {}", safe(path), safe(error.to_string())),
             }),
             create_volumes: mount.is_some().then_some(&create_volumes),
-            top: mount.as_ref().filter(|it| it.root == Path::new("/")).map(|it| &*it.point),
+            top: top.map(|it| &*it.point),
             lock_files,
         };
         if self.dry_run {
@@ -195,10 +201,7 @@ impl Restore {
 
     /// The files are in place even if this fails, as it does with credentials that can only read.
     fn record_arrival(&self, plan: &RestorePlan<'_>) {
-        let cluster = || {
-            let config = status::config_file(&self.into).and_then(|file| Ok(Config::load(&file)?));
-            config.map(|it| it.name_in_backups()).map_err(|it| Error::Refused(format!("{it:#}")))
-        };
+        let cluster = || cluster_of(&self.into).map_err(|it| Error::Refused(format!("{it:#}")));
         if let Err(error) = plan.record_arrival(cluster) {
             eprintln!(
                 "Warning: the restore is complete, but the repository has no record of it: {error}. \
@@ -219,6 +222,11 @@ impl Restore {
         let (mount, inside) = mounts::containing(&self.into).ok()??;
         names(&inside).eq(names(&self.path)).then_some(mount)
     }
+}
+
+/// What backups call the cluster whose mount holds a path.
+fn cluster_of(path: &Path) -> Result<String> {
+    Ok(Config::load(&status::config_file(path)?)?.name_in_backups())
 }
 
 fn names(path: &Path) -> impl Iterator<Item = Component<'_>> {

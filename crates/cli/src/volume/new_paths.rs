@@ -22,7 +22,7 @@ pub fn check(
     volumes: &BTreeMap<String, VolumeId>,
     resumes: bool,
 ) -> Result<BTreeSet<PathBuf>> {
-    let mut new = BTreeSet::new();
+    let (mut new, mut named) = (BTreeSet::new(), BTreeSet::new());
     for path in paths {
         let inside = cluster.inside(path)?;
         let path = cluster.path(&inside);
@@ -30,9 +30,17 @@ pub fn check(
         if volumes.contains_key(&inside) || new.contains(&path) {
             ensure!(resumes, "{failure}: it is one already");
         } else {
-            check_new(cluster, &inside, &new, resumes).context(failure)?;
-            new.insert(path);
+            // Nothing can be looked up in a half-made volume until its own turn has finished it.
+            let is_hidden = resumes
+                && path.ancestors().any(|it| named.contains(it))
+                && fs::symlink_metadata(&path)
+                    .is_err_and(|it| it.raw_os_error() == Some(Errno::EIO.0));
+            if !is_hidden {
+                check_new(cluster, &inside, &new, resumes).context(failure)?;
+            }
+            new.insert(path.clone());
         }
+        named.insert(path);
     }
     Ok(new)
 }
