@@ -21,4 +21,9 @@ The cases TC7a and TC7b, which fail on 447e5fa2.
 
 ## Cost
 
-Descriptors that lost nothing fail too, since nobody knows which those are. A cluster at version 2 has no such list, and is not covered.
+Descriptors that lost nothing fail too, since nobody knows which those are.
+
+## What remains
+
+A cluster at version 2 has no such list. The independent test of the fix also showed the bug beside a primary or a writer's node of 0.4 (UF3), whose code cannot be changed.
+Both are TC7r. Refusing `accept-loss` beside such nodes would narrow it, and would make an operator upgrade in the middle of an outage. That has not been tried.

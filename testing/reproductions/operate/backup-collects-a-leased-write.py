@@ -23,7 +23,7 @@ def case():
         open(cluster.config(n), "w").write("clock_runs_through_pauses = true\nfaults = true\n" + text)
     cluster.start(), cluster.wait_healthy()
     must("emberfs volume create m1/a --primary 1 --replicas 2,3")
-    connect_library("m4")
+    connect_library("m4/a")
     file = os.open("m4/a/inbox", os.O_WRONLY | os.O_CREAT)
     for _ in range(20):
         os.pwrite(file, b"old", 0), os.fsync(file)

@@ -38,7 +38,7 @@ def case():
         for _ in range(2 * round):  # This process is owed errors for its own lost write.
             try: os.fsync(os.open("m4/v/f", os.O_WRONLY))
             except OSError: pass
-        connect_library("m4")
+        connect_library("m4/v")
         writer = os.open("m4/v/f", os.O_WRONLY | os.O_APPEND)
         time.sleep(4)
         for _ in range(6): os.write(writer, b"a"), os.fsync(writer), time.sleep(0.4)

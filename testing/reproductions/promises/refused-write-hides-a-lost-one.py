@@ -35,7 +35,7 @@ def case():
     assert ask("box")
 
     def lose_a_write():
-        connect_library(cluster.mount(4))
+        connect_library(volume(4))
         file = os.open(volume(4) + "/box", os.O_WRONLY | os.O_APPEND)
         for _ in range(60):
             time.sleep(0.04), os.write(file, b"x")

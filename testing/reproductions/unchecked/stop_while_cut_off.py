@@ -59,7 +59,7 @@ def case():
         second = open("m1/w/data", "rb").read()
         print(f"the lock passed after {got:.1f} s; its new holder read {first}, and later {second}")
         return ["the old holder's write landed under the next holder's lock"] * (first != second)
-    connect_library("m4")
+    connect_library("m4/w")
     other = subprocess.Popen(["emberfs", "exec", "--", sys.executable, "-c", "import os\nd = os.open(os.path.abspath('m2/w/data'), 2); print(flush=True); input()\n"
                               "try: print(os.fsync(d) or 'returned 0', flush=True)\nexcept OSError as error: print(error.strerror, flush=True)"], stdin=-1, stdout=-1, bufsize=0)
     other.stdout.readline()
