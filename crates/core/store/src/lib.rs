@@ -35,6 +35,7 @@ mod merge;
 mod patch;
 mod ranges;
 mod reader;
+mod reread;
 mod retention;
 mod scrub;
 mod snapshot;
@@ -58,6 +59,7 @@ pub use medium::{Address, Batch, Fault, Medium, NonBlockingRead, Owner, Rows, Vi
 pub use memory::MemoryMedium;
 pub use patch::{OwnBytes, read_patch};
 pub use reader::Reader;
+pub use reread::Reread;
 pub use scrub::{Difference, Scrub};
 pub use snapshot::{DataRange, VolumeSnapshot};
 pub use sweep::{Move, Step, Sweep};

@@ -214,7 +214,7 @@ impl<R: Rows> Rows for CheckedScan<'_, R> {
 }
 
 /// The keys that a row accounts for.
-fn covered_by(key: &[u8], value: &[u8]) -> Result<Range<Key>, Damage> {
+pub fn covered_by(key: &[u8], value: &[u8]) -> Result<Range<Key>, Damage> {
     if !key::is_extent(key) {
         return Ok(key::only(key));
     }

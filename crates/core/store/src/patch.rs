@@ -39,8 +39,8 @@ type Parts<T> = Vec<(Range<Key>, T)>;
 /// What a [`Patch`] carries.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Body {
-    rows: Parts<BTreeMap<Key, Vec<u8>>>,
-    extents: Parts<Vec<(InodeId, Run)>>,
+    pub rows: Parts<BTreeMap<Key, Vec<u8>>>,
+    pub extents: Parts<Vec<(InodeId, Run)>>,
 }
 
 /// What reading a patch has met in packs.
@@ -142,18 +142,10 @@ fn try_read_patch(
         return Ok(None);
     };
     lost.iter().for_each(|(keys, _)| wanted.remove(keys));
-    let (mut body, mut budget, mut cold) = (Body::default(), PATCH_BUDGET, ColdReads::default());
-    for (keys, ()) in wanted.iter() {
-        if budget == 0 {
-            break;
-        } else if key::is_extent(&keys.start) {
-            body.add_extents(snapshot, keys, &mut budget, &mut cold, damage)?;
-        } else {
-            body.add_rows(snapshot, keys, &mut budget)?;
-        }
-    }
+    let (mut body, mut cold) = (Body::default(), ColdReads::default());
+    body.add(snapshot, wanted.iter().map(|(keys, ())| keys), &mut cold, damage)?;
     body.extents.retain(|(keys, _)| !keys.is_empty());
-    let is_empty = body.rows.is_empty() && body.extents.is_empty();
+    let is_empty = body.is_empty();
     // An empty patch says that this copy lacks the bytes, after which it may be erased.
     if is_empty && cold.is_any_unavailable {
         return Ok(None);
@@ -165,6 +157,37 @@ fn try_read_patch(
 }
 
 impl Body {
+    /// The sound parts of `ranges`, up to the first row that cannot be read.
+    pub fn read_until_error(view: &impl View, ranges: Vec<&Range<Key>>) -> Self {
+        let mut body = Self::default();
+        _ = body.add(view, ranges, &mut ColdReads::default(), &mut Vec::new());
+        body
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty() && self.extents.iter().all(|(keys, _)| keys.is_empty())
+    }
+
+    fn add<'a>(
+        &mut self,
+        view: &impl View,
+        ranges: impl IntoIterator<Item = &'a Range<Key>>,
+        cold: &mut ColdReads,
+        damage: &mut Vec<Damage>,
+    ) -> Result<(), Damage> {
+        let mut budget = PATCH_BUDGET;
+        for keys in ranges {
+            if budget == 0 {
+                break;
+            } else if key::is_extent(&keys.start) {
+                self.add_extents(view, keys, &mut budget, cold, damage)?;
+            } else {
+                self.add_rows(view, keys, &mut budget)?;
+            }
+        }
+        Ok(())
+    }
+
     fn add_rows(
         &mut self,
         view: &impl View,

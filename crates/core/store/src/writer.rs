@@ -22,7 +22,7 @@ use crate::lost::{CopyRow, LostRows};
 use crate::retention::Retention;
 use crate::stage::{ITEMS_PER_BATCH, StagedRows};
 use crate::suspects::{self, Inspection};
-use crate::{Batch, Fault, Medium, Move, OwnBytes, Reader, View, import, key, patch};
+use crate::{Batch, Fault, Medium, Move, OwnBytes, Reader, Reread, View, import, key, patch};
 
 /// The version of the layout of rows, and of chunks.
 pub const FORMAT: u32 = 5;
@@ -350,6 +350,21 @@ impl<M: Medium> Writer<M> {
             }
             let report = patch::report(&medium.view(), volume, inspection.damaged)?;
             Ok(StoreEvent::Inspected(volume, report.into()))
+        })
+    }
+
+    /// Stores those of an old index's rows that are still lost, and says whether any were. They are flushed
+    /// at once, since another copy may be erased as soon as this one reports that it is whole.
+    pub fn take_back(&mut self, rows: Reread) -> Result<bool, Fault> {
+        self.unless_broken(|this| {
+            let (medium, volume) = (this.medium.clone(), rows.volume);
+            let (mut batch, mut row) = (medium.batch(), this.row(volume));
+            let has_gained = rows.apply(&medium.view(), &mut batch, &mut row)?;
+            if has_gained {
+                this.commit(batch, volume, row)?;
+                medium.make_durable()?;
+            }
+            Ok(has_gained)
         })
     }
 

@@ -344,6 +344,35 @@ fn losing_rows(history: &History, count: usize, rng: &mut SmallRng) -> (MemoryMe
     (disk.clone(), Worker::open(disk).unwrap())
 }
 
+#[test]
+fn an_old_index_gives_lost_rows_back_and_undoes_no_later_change() {
+    use emberfs_store::{Medium, Reread, Writer};
+
+    for seed in 0..500 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let history = History::random(rng, 200);
+        let [too_old, old] = [rng.random_range(1..120), 120].map(|end| {
+            let disk = MemoryMedium::new();
+            Worker::open(disk.clone()).unwrap().run(up_to(&history, Index(end)));
+            disk
+        });
+        let (disk, _) = losing_rows(&history, 120, rng);
+        let mut writer = Writer::open(disk.clone()).unwrap();
+        writer.digest(VOLUME, &history.records[..rng.random_range(120..=200)]).unwrap();
+        let [stale, rows] = [too_old, old]
+            .map(|it| Reread::read(&disk.snapshot(), &it.snapshot(), VOLUME, seed as usize));
+        assert!(stale.is_none(), "seed {seed}");
+        // Digestion goes on while the old index is read.
+        writer.digest(VOLUME, &history.records).unwrap();
+        rows.map(|rows| writer.take_back(rows)).transpose().unwrap();
+
+        assert!(!writer.stored()[&VOLUME].has_lost_rows, "seed {seed}");
+        history.check(&writer.reader(), history.records.len());
+        writer.erase(VOLUME, history.end(), InodeId(0)).unwrap();
+        assert_eq!(disk.usage(), (3, 0), "seed {seed} leaks");
+    }
+}
+
 /// Brings `behind` up to `source`, in chunks of any size.
 fn import(behind: &mut Worker, source: &mut Worker, rng: &mut SmallRng) {
     let digested = behind.stored().remove(&VOLUME).unwrap_or_default().digested;

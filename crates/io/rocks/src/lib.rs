@@ -4,6 +4,7 @@
 //! index/       RocksDB: inodes, names, metadata entries and extent maps
 //! index/spare/ a second copy of its manifest, and of the end of each of its tables
 //! segments/    the contents of files, appended once and never compacted with the index
+//! old-indexes/ names the replaced indexes that may yet give lost rows
 //! ballast      space that is reserved for when the disk is full
 //! reserve      more, for digesting the journal then
 //! ```
@@ -23,6 +24,7 @@ mod expiry;
 mod freeing;
 mod maintenance;
 mod non_blocking;
+mod old_indexes;
 mod read_errors;
 mod rebuild;
 mod salvage;

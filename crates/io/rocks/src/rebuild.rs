@@ -24,8 +24,8 @@ use crate::disk::{INDEX, list_segments, open_error, put_usage};
 use crate::salvage::{self, BATCH_BYTES};
 use crate::segments::{Segments, Usage};
 use crate::{
-    Disk, OpenError, damaged_tables, next_aside, read_errors, spare_manifest, spare_tables, splice,
-    summary, sync_parent,
+    Disk, OpenError, damaged_tables, next_aside, old_indexes, read_errors, spare_manifest,
+    spare_tables, splice, summary, sync_parent,
 };
 
 /// While this file exists, the index must be rebuilt before it is used. It names the tables that have failed.
@@ -77,9 +77,8 @@ fn splice_index(dir: &Path, config: &Config, sizes: Sizes) -> Result<bool, OpenE
     let Some(gaps) = splice::draft(&index, &no_draft(dir)?, &names, options, sizes)? else {
         return Ok(false);
     };
-    if let Some(old) = install_draft(dir, config, sizes, &gaps, record_spliced_gaps)? {
-        splice::unlink_shared(&old, &index)?;
-    }
+    let shared = splice::shared_files(&index, &dir.join(DRAFT))?;
+    install_draft(dir, config, sizes, &gaps, &shared, record_spliced_gaps)?;
     Ok(true)
 }
 
@@ -93,13 +92,13 @@ fn copy_index(dir: &Path, config: &Config, sizes: Sizes) -> Result<(), OpenError
     let gaps =
         salvage::read_rows(&old.map_err(open_error)?, &all, |key, row| copier.add(key, row))?;
     copier.finish(dir)?;
-    install_draft(dir, config, sizes, &gaps, record_gaps)?;
+    install_draft(dir, config, sizes, &gaps, &[], record_gaps)?;
     splice::forget(dir);
     Ok(())
 }
 
 /// With these, a table that cannot be opened fails only the reads that reach it.
-fn tolerant_options(config: &Config, sizes: Sizes) -> io::Result<Options> {
+pub fn tolerant_options(config: &Config, sizes: Sizes) -> io::Result<Options> {
     let mut options = index_options(config, sizes).map_err(io::Error::other)?;
     options.set_paranoid_checks(false);
     Ok(options)
@@ -114,14 +113,15 @@ fn no_draft(dir: &Path) -> io::Result<PathBuf> {
     Ok(draft)
 }
 
-/// Records the draft's gaps, and makes it the index. Returns where the old one is, if that is kept.
+/// Records the draft's gaps, and makes it the index. If the old one is kept, it loses its `shared` files.
 fn install_draft(
     dir: &Path,
     config: &Config,
     sizes: Sizes,
     gaps: &[Gap],
+    shared: &[PathBuf],
     record: fn(&Disk, &[Gap]) -> Result<(), Fault>,
-) -> Result<Option<PathBuf>, OpenError> {
+) -> Result<(), OpenError> {
     let (index, draft) = (dir.join(INDEX), dir.join(DRAFT));
     let disk = Disk::open(dir, DRAFT, config, sizes)?;
     record(&disk, gaps).and_then(|()| disk.make_durable()).map_err(|fault| match fault {
@@ -145,7 +145,15 @@ fn install_draft(
     if is_rebuild_requested(dir) {
         fs::remove_file(dir.join(REQUEST))?;
     }
-    Ok(aside)
+    let Some(old) = aside else { return Ok(()) };
+    if old_indexes::may_recover(&old, &tolerant_options(config, sizes)?, gaps) {
+        match old_indexes::add(dir, &old, shared) {
+            Ok(()) => return Ok(()),
+            // A full disk must not stop the start.
+            Err(error) => tracing::warn!(%error, "the old index will not be tried again"),
+        }
+    }
+    Ok(shared.iter().try_for_each(|file| fs::remove_file(old.join(file)))?)
 }
 
 /// Writes the new index. The rows that describe the segments are worked out afresh from the others.

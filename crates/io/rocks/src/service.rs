@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use crate::cold::ColdState;
 use crate::disk::INDEX;
 use crate::expiry::{self, Expiry};
+use crate::old_indexes::OldIndexes;
 use crate::scrubs::{self, PendingScrubs, ScrubRequest, ScrubResult};
 use crate::space::SpaceMonitor;
 use crate::workers::DigestJob;
@@ -99,6 +100,8 @@ pub struct Shared {
     pub medium: Tiered<Disk>,
     pub cold: ColdState,
     pub expiry: Expiry,
+    /// Only one thread uses these, but their pins must outlast the threads that delete segments.
+    old_indexes: Mutex<OldIndexes>,
     pub writer: Mutex<Writer<Tiered<Disk>>>,
     pub space_monitor: Mutex<SpaceMonitor>,
     pub counters: Mutex<Counters>,
@@ -152,6 +155,7 @@ impl Service {
             Some(opened) => opened?,
         };
         writer.set_change_log_bytes(sizes.change_logs);
+        let old_indexes = OldIndexes::find(dir, &disk, sizes)?;
         disk.tidy()?;
         disk.refresh_spares();
         let (reader, stored) = (writer.reader(), writer.stored());
@@ -167,6 +171,7 @@ impl Service {
             medium,
             cold: ColdState::new(&config),
             expiry: Expiry::open(dir, config.journal.clone()),
+            old_indexes: Mutex::new(old_indexes),
             writer: Mutex::new(writer),
             space_monitor: Mutex::new(space_monitor),
             counters: Mutex::default(),
@@ -186,6 +191,7 @@ impl Service {
         let mut service = Self { shared, queues: None, events, findings, threads: Vec::new() };
         service.cold().start(&config.shelves)?;
         service.spawn_all(config, reader.clone())?;
+        service.spawn("old-indexes", 10, |it| lock(&it.old_indexes).run(it))?;
         Ok((reader, service, stored))
     }
 

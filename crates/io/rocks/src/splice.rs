@@ -10,7 +10,7 @@
 use std::fs;
 use std::io::{self, Write};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use emberfs_store::{Gap, coalesce, is_spliceable};
@@ -106,17 +106,18 @@ pub fn draft(
     gaps.iter().map(|keys| between_rows(&new, keys)).collect::<Result<_, _>>().map(Some)
 }
 
-/// Frees the room of an old index that is kept, but for the tables that the `new` one has replaced.
-pub fn unlink_shared(old: &Path, new: &Path) -> io::Result<()> {
+/// The tables and spare copies of an `old` index that the `new` one has too, by their paths within either.
+pub fn shared_files(old: &Path, new: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut shared = Vec::new();
     for dir in ["", SPARES] {
         for file in fs::read_dir(old.join(dir)).into_iter().flatten() {
-            let file = file?;
-            if is_table_or_spare(&file.path()) && new.join(dir).join(file.file_name()).exists() {
-                fs::remove_file(file.path())?;
+            let file = Path::new(dir).join(file?.file_name());
+            if is_table_or_spare(&file) && new.join(&file).exists() {
+                shared.push(file);
             }
         }
     }
-    Ok(())
+    Ok(shared)
 }
 
 fn is_table_or_spare(path: &Path) -> bool {

@@ -152,6 +152,54 @@ fn an_error_that_has_passed_costs_a_splice_no_row() {
     check_splice(|tables| &tables[4], 100_000, true);
 }
 
+/// The last table cannot be opened during a rebuild and a restart, and then it can.
+fn with_a_table_that_returns(is_spliced: bool, away: Duration) -> (Large, Store) {
+    let mut large = Large::new();
+    let (root, table) = (large.disk.path(), large.old_tables().pop().unwrap());
+    let name = table.file_name().unwrap();
+    fs::rename(&table, root.join(name)).unwrap();
+    // The table would be made again from these.
+    for spare in files(&root, "index/spare", table.file_stem().unwrap().to_str().unwrap()) {
+        fs::remove_file(spare).unwrap();
+    }
+    let failed = if is_spliced { name.as_encoded_bytes() } else { &[] };
+    fs::write(root.join("shared/rebuild-index"), failed).unwrap();
+
+    let mut store = large.start();
+    assert_eq!(root.join("shared/spliced").exists(), is_spliced);
+    large.files.iter().step_by(70).for_each(|&file| large.history.write(file, 50, 100));
+    store.digest(&large.history);
+    store.checkpoint();
+    drop(store);
+    let note = fs::File::open(root.join("shared/old-indexes/shared.damaged-1")).unwrap();
+    note.set_modified(std::time::SystemTime::now() - away).unwrap();
+    let store = large.start();
+    assert!(store.stored[&VOLUME].has_lost_rows);
+    let old = root.join("shared.damaged-1");
+    eventually(|| away.is_zero() || files_in(&old, ".sst").iter().all(|it| it.ends_with(name)));
+    fs::rename(root.join(name), old.join(name)).unwrap();
+    (large, store)
+}
+
+#[test]
+fn rows_come_back_once_their_table_can_be_read_again() {
+    for is_spliced in [true, false] {
+        let (large, store) = with_a_table_that_returns(is_spliced, Duration::ZERO);
+        eventually(|| files(&large.disk.path(), "old-indexes", "").is_empty());
+        store.check(&large.history);
+        let kept = files_in(&large.disk.path().join("shared.damaged-1"), ".sst");
+        assert!(!is_spliced || kept.len() == 1, "{kept:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "what the lost rows need has been deleted")]
+fn known_bug_lost_rows_can_come_back_after_two_days() {
+    let (large, _store) = with_a_table_that_returns(true, Duration::from_hours(48));
+    let kept = files_in(&large.disk.path().join("shared.damaged-1"), ".sst");
+    assert!(kept.len() > 1, "what the lost rows need has been deleted");
+}
+
 #[test]
 fn packs_keep_their_mail_through_a_splice_and_go_with_the_last_of_it() {
     let (slow, other) = (Arc::new(MemoryShelf::new(ShelfId(1))), Mounted::tmpfs(512 * MIB));
