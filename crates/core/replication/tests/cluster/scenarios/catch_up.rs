@@ -783,3 +783,16 @@ fn a_former_member_that_stays_bare_is_consulted_no_longer() {
     world.run(ms(120_000));
     expect_identical_copies(&mut world);
 }
+
+#[test]
+fn an_import_goes_on_if_ageing_leaves_space_low() {
+    let mut world = catching_up(false);
+    let has_slow_disk = Event::Store(StoreEvent::TakesPacks(Some([].into())));
+    world.act(C, |core, now| core.handle_event(now, has_slow_disk));
+    world.set_space_low(C, true);
+    let [first, later] = [7000, 2000].map(|span| {
+        world.run(ms(span));
+        status(&world, A).bytes_exported
+    });
+    assert!(later > first, "the import waits for ageing again");
+}
