@@ -5,21 +5,53 @@ plaintext: the cluster has no TLS, and the new server is enrolled at a new addre
 renew:     it is enrolled at a new address with `--renew`, which leaves the old certificate valid.
 copied:    it gets the old one's files and address, as by a host name.
 hidden:    as `copied`, but the old server cannot reach the new one as it boots.
+resumed:   as `hidden`, but the old server was only paused, and reaches only node 1 when it resumes.
 
 Right: `enroll` refuses, or the old server does not start. Otherwise each can complete a quorum in a partition.
+One that resumes loses no confirmed message, with the network split between {1, old 2} and {new 2, 3, etcd}.
 """
 
 import os
+import signal
+import time
 
 import rig
-from fleet import Fleet
+from fleet import Fleet, send
 from rig import VARIANT, WORK, must, run, until
+
+
+def deliver(mount, confirmed):
+    end = time.monotonic() + 6
+    while time.monotonic() < end:
+        name = f"v/{os.urandom(8).hex()}"
+        try:
+            rig.save(f"{mount}/{name}", name.encode())
+            confirmed.append(name)
+        except OSError:
+            pass
+        time.sleep(0.1)
+
+
+def split(f):
+    f.deafen(1, 2, 3, 100), f.mute(1, 2, 3, 100), f.mute(2, 2, 3, 100)
+    send(f.pids(2), signal.SIGCONT)
+    confirmed = []
+    deliver(f.mount(1), confirmed)
+    until("a takeover", lambda: rig.serves(f"{f.mount(3)}/v"))
+    f.kill(2), f.heal()
+    until("one primary", lambda: all(rig.serves(f"{f.mount(n)}/v") for n in (1, 3)))
+    lost = sum(rig.contents(f"{f.mount(3)}/{name}") != name.encode() for name in confirmed)
+    return not lost, f"{lost} of {len(confirmed)} confirmed messages are lost"
 
 
 def case():
     f = Fleet(3, settings='polling = "never"\n' + "plaintext = true\n" * (VARIANT == "plaintext"))
     until("the list of nodes", lambda: b"10.9.0.2" in (rig.contents("data2/nodes.json") or b""))
-    f.kill(2)
+    if VARIANT == "resumed":
+        f.volume("v", primary=1, replicas="2,3")
+        send(f.pids(2), signal.SIGSTOP)
+    else:
+        f.kill(2)
     if VARIANT in ("plaintext", "renew"):
         renew = "--renew" * (VARIANT == "renew")
         said = run(f"emberfs enroll 2 --dir cluster --address 10.9.0.4 {renew}", show=True)[1]
@@ -39,6 +71,8 @@ def case():
     until("the replacement", lambda: f.is_mounted(4) and f.is_well())
     if VARIANT == "hidden":
         f.mute(2, 2)
+    if VARIANT == "resumed":
+        return split(f)
     f.start(2)
     until("the old server", lambda: f.is_mounted(2) and f.daemon(2) or not f.is_up(2))
     return "another server runs this node" in f.log(2), f"the old server runs: {f.is_up(2)}"

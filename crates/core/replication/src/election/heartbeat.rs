@@ -17,6 +17,7 @@ use emberfs_types::{Epoch, Incarnation, Instant, LeaseTerm, NodeId, TIMING, Volu
 use crate::commit::primary::Leading;
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
+use crate::election::incarnations::Incarnations;
 use crate::message::Health;
 
 /// A peer that has acknowledged nothing for this long is sent a probe.
@@ -31,6 +32,7 @@ const ECHO_AGE_MAX: Duration = Duration::from_secs(2);
 #[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 pub(crate) struct Link {
     pub incarnation: Option<Incarnation>,
+    pub history: Incarnations,
     /// When this incarnation of the peer was first heard from, and when last.
     pub met: Instant,
     pub heard: Option<Instant>,

@@ -11,5 +11,6 @@ pub(crate) mod early_release;
 pub(crate) mod give_up;
 pub(crate) mod handover;
 pub(crate) mod heartbeat;
+pub(crate) mod incarnations;
 pub(crate) mod pre_vote;
 pub(crate) mod vote;

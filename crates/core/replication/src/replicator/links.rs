@@ -25,14 +25,24 @@ impl<J: Journal> Replicator<J> {
         }
         let link = self.cx.links.entry(from).or_default();
         let is_for_me = message.to == Some(self.cx.config.incarnation);
+        if let Body::Promises(it) | Body::PromisesAt(it, _) | Body::Confirmed(it, _) = &message.body
+            && is_for_me
+        {
+            link.history.handle_answer(message.from, it.asked);
+        }
+        if link.history.is_shut_out(message.from) {
+            return;
+        }
         if link.incarnation != Some(message.from) {
-            // Incarnations have no order, so a late heartbeat can bring back a dead one. That costs
-            // one round trip, because the live incarnation answers the heartbeat that is sent now.
+            // Incarnations have no order, so a late heartbeat can bring in a dead one that is not known to be.
+            // That costs one round trip, because the live incarnation answers the heartbeat that is sent now.
             if link.incarnation.is_some() && !message.is_heartbeat() {
                 return;
             }
             let (incarnation, met) = (Some(message.from), self.cx.now);
-            *link = Link { incarnation, met, is_urgent: true, ..Link::default() };
+            link.history.meet(message.from, self.confirmations.next_ticket());
+            let history = std::mem::take(&mut link.history);
+            *link = Link { incarnation, history, met, is_urgent: true, ..Link::default() };
             for copy in self.copies.all.values_mut() {
                 copy.handle_restart(&mut self.cx, from);
             }
