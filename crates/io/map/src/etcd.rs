@@ -81,6 +81,8 @@ pub struct Etcd {
     cluster: Option<ClusterId>,
     seal_key: Option<SealKey>,
     past: Arc<Mutex<era::Past>>,
+    /// The revision of the last list of revocations that a watch has passed on. Swaps fail beside any other.
+    revocations_known: Arc<Mutex<Option<i64>>>,
 }
 
 struct Member {
@@ -175,6 +177,7 @@ impl Etcd {
             cluster: None,
             seal_key: None,
             past: Arc::default(),
+            revocations_known: Arc::default(),
         })
     }
 

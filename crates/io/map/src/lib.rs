@@ -206,6 +206,11 @@ pub trait Watch: Send {
     /// after [`Self::next`] gives at least one.
     fn take_revocations(&mut self) -> Vec<Vec<u8>>;
 
+    /// Makes the map's swaps fail unless its list of revocations is the last that was taken. After a partition a
+    /// claim could otherwise overtake the watch, and win the vote of a server that has been replaced.
+    /// A map on one machine has no partitions.
+    fn guard_swaps(&self) {}
+
     /// Whether the listing of every entry has more pages. No volume is on a later page than the one
     /// that holds its junction, as that was made first.
     fn is_listing(&self) -> bool {

@@ -188,3 +188,23 @@ fn a_watch_that_has_missed_more_than_one_reply_holds_is_not_resumed_again() {
         || watch.next(Duration::ZERO).is_err() && matches!(watch.resume(), Ok(false));
     wait_for("the end of the watch", || is_given_up().then_some(())).unwrap();
 }
+
+#[test]
+fn a_claim_fails_until_the_watch_has_passed_on_the_latest_revocations() {
+    let etcd = EtcdCluster::start(&[]).unwrap();
+    let map = open(&etcd);
+    let entries = create(&*map, (0..1).map(entry));
+    let mut watch = wait_for("a watch", || map.watch(Some(NodeId(1))).ok()).unwrap();
+    watch.take_revocations();
+    watch.guard_swaps();
+    wait_for("the map", || map.set_revocations(None, b"list").ok()).unwrap();
+    assert!(map.swap(&entries[0], &claimed(&entries[0], 1)).is_err());
+
+    let list = || {
+        watch.next(Duration::ZERO).unwrap();
+        watch.take_revocations().pop()
+    };
+    assert_eq!(wait_for("the list", list).unwrap(), b"list");
+    watch.guard_swaps();
+    assert_eq!(claim_all(&*map, &entries, 2)[&VolumeId(0)], claimed(&entries[0], 2));
+}

@@ -47,6 +47,12 @@ impl Keys {
 }
 
 impl Coordinator {
+    pub(super) fn hear_revocations(&mut self) {
+        while let Some(list) = self.map.try_recv_revocations() {
+            self.learn_revocations(list);
+        }
+    }
+
     pub(super) fn learn_revocations(&mut self, list: Vec<u8>) {
         let Some(Keys { tls, in_map, .. }) = &mut self.keys else { return };
         let before = tls.revocations().extent();

@@ -224,9 +224,8 @@ impl Coordinator {
     /// Every engine hears of every volume, since a path can lead from any volume to any other.
     fn hear_map(&mut self) {
         loop {
-            if let Some(revocations) = self.map.try_recv_revocations() {
-                self.learn_revocations(revocations);
-            } else if let Some(members) = self.map.try_recv_members() {
+            self.hear_revocations();
+            if let Some(members) = self.map.try_recv_members() {
                 for member in &members {
                     self.map_cache.add(&Heard::Node(member.clone()));
                 }
@@ -234,6 +233,8 @@ impl Coordinator {
             } else if let Some((asked, members)) = self.map.try_recv_reread() {
                 self.apply_give_ups(asked, &members);
             } else if let Some(event) = self.map.try_recv() {
+                // A list that was sent just before the event may have come since the last look.
+                self.hear_revocations();
                 if let MapEvent::Seen(entry) | MapEvent::Read(entry) | MapEvent::Swapped(entry) =
                     &event
                 {

@@ -219,6 +219,9 @@ impl Etcd {
                 values.entry(key).or_default().push(value.clone());
             }
         }
+        if let Some(known) = *self.revocations_known.lock().expect("copying does not panic") {
+            unchanged.push(Compare::mod_revision(self.revoked_key(), CompareOp::Equal, known));
+        }
         let put = |(key, lines): (_, Vec<Vec<u8>>)| TxnOp::put(key, lines.join(&SEPARATOR), None);
         Txn::new().when(unchanged).and_then(values.into_iter().map(put).collect::<Vec<_>>())
     }

@@ -40,6 +40,8 @@ pub(super) struct Watcher {
     subscription: Subscription,
     /// The values of the list of revoked certificates that have yet to be taken.
     revocations: Vec<Vec<u8>>,
+    /// The revision that wrote the latest, or zero if the map has none.
+    revoked_at: i64,
     /// The revision last reported of each volume. News on one key can overtake that on the other.
     latest: BTreeMap<VolumeId, i64>,
     /// Whether a new era has begun, or forged news has come, which may come with a forged entry.
@@ -139,10 +141,11 @@ impl Watcher {
         let counting = GetOptions::new().with_prefix().with_count_only().with_revision(listed_at);
         let count = map.get(map.table(VOLUMES).as_bytes(), &counting)?.count();
         let from = u32::try_from(count).unwrap_or(0).saturating_sub(PAGE);
-        let (subscription, revocations) = subscribe(map, &bookmarks)?;
+        let (subscription, (revoked_at, revocations)) = subscribe(map, &bookmarks)?;
         Ok(Self {
             subscription,
             revocations: vec![revocations],
+            revoked_at,
             map: map.clone(),
             era,
             listed_at,
@@ -213,9 +216,11 @@ impl Watch for Watcher {
                 let key = self.map.revoked_key();
                 let (revocations, others): (Vec<_>, Vec<_>) = (news.events().iter())
                     .partition(|event| event.kv().is_some_and(|it| it.key() == key.as_bytes()));
-                // A deletion has an empty value.
-                let revocations = revocations.into_iter().filter_map(etcd_client::Event::kv);
-                self.revocations.extend(revocations.map(|it| it.value().into()));
+                // A deletion has an empty value, and version 0.
+                for list in revocations.into_iter().filter_map(etcd_client::Event::kv) {
+                    self.revoked_at = if list.version() == 0 { 0 } else { list.mod_revision() };
+                    self.revocations.push(list.value().into());
+                }
                 let puts = others.into_iter().filter(|e| e.event_type() == EventType::Put);
                 let puts = puts.filter_map(etcd_client::Event::kv);
                 Ok(puts.map(|put| self.take_in(put)).collect::<Result<Vec<_>, _>>()?.concat())
@@ -225,6 +230,10 @@ impl Watch for Watcher {
 
     fn take_revocations(&mut self) -> Vec<Vec<u8>> {
         std::mem::take(&mut self.revocations)
+    }
+
+    fn guard_swaps(&self) {
+        *self.map.revocations_known.lock().expect("copying does not panic") = Some(self.revoked_at);
     }
 
     fn is_listing(&self) -> bool {
@@ -245,7 +254,8 @@ impl Watch for Watcher {
             }
         }
         let revocations;
-        (self.subscription, revocations) = subscribe(&self.map, &self.bookmarks)?;
+        (self.subscription, (self.revoked_at, revocations)) =
+            subscribe(&self.map, &self.bookmarks)?;
         self.revocations.push(revocations);
         Ok(true)
     }
@@ -256,8 +266,8 @@ fn is_for_no_node(bookmarks: &[Bookmark]) -> bool {
 }
 
 /// Asks the member that answered last for all that follows the bookmarks. Also returns the list of
-/// revoked certificates, whose later values the stream brings.
-fn subscribe(map: &Etcd, bookmarks: &[Bookmark]) -> Result<(Subscription, Vec<u8>), Error> {
+/// revoked certificates, after its revision. The stream brings its later values.
+fn subscribe(map: &Etcd, bookmarks: &[Bookmark]) -> Result<(Subscription, (i64, Vec<u8>)), Error> {
     let revoked = Bookmark::read(map, &map.revoked_key(), 0)?;
     let after = |mark: &Bookmark| WatchOptions::new().with_start_revision(mark.revision + 1);
     let everyone = &bookmarks[0];
@@ -272,6 +282,6 @@ fn subscribe(map: &Etcd, bookmarks: &[Bookmark]) -> Result<(Subscription, Vec<u8
         stream.watch(revoked.key.clone(), Some(after(&revoked))).await?;
         Ok(stream)
     }))?;
-    let revocations = revoked.last.map(|(_, value)| value).unwrap_or_default();
+    let revocations = revoked.last.unwrap_or_default();
     Ok((Subscription::new(map, member, stream), revocations))
 }

@@ -51,7 +51,7 @@ impl Shared {
         }
         while !self.lock().stopped && self.scope.is_watching_all() == watches_all {
             let news = watch.next(WATCH_SLICE);
-            self.relay_revocations(watch.take_revocations());
+            self.take_revocations(watch.as_mut());
             self.relay(news?);
             self.withdraw_give_up();
             self.reread_members();
@@ -100,7 +100,7 @@ impl Shared {
         let (mut watch, mut gaps) = (self.map.watch(node)?, self.known.gaps());
         loop {
             let mut page = watch.next(WATCH_SLICE)?;
-            self.relay_revocations(watch.take_revocations());
+            self.take_revocations(watch.as_mut());
             gaps.strike_out(&mut page);
             self.relay(page);
             if !watch.is_listing() {
@@ -112,6 +112,11 @@ impl Shared {
                 return Ok(watch);
             }
         }
+    }
+
+    fn take_revocations(&self, watch: &mut dyn Watch) {
+        self.relay_revocations(watch.take_revocations());
+        watch.guard_swaps();
     }
 
     fn relay_revocations(&self, lists: impl IntoIterator<Item = Vec<u8>>) {

@@ -188,7 +188,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         tracing::debug!(peer = peer.0, ?lane, "connected");
         let mut decoder = Decoder::new(self.identity.version.clone(), self.tls.is_none());
         self.peer(peer).link(lane).waiting_since = None;
-        let inbox = (!self.awaits_revocations).then_some(inbox);
+        let inbox = (!self.drops_messages).then_some(inbox);
         decoder.feed(&early, deliver(peer, &mut self.peer(peer).traffic, inbox))?;
         self.connection(token).phase = Phase::Open(decoder);
         Ok(())
@@ -230,7 +230,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
     /// Drops every message that arrives until [`Self::set_tls`] is called. A node that has been away
     /// does not know whose certificates have been revoked.
     pub const fn await_revocations(&mut self) {
-        self.awaits_revocations = self.tls.is_some();
+        self.drops_messages = self.tls.is_some();
     }
 
     /// Replaces the credentials, and closes the connections of revoked peers. If this node's
@@ -245,7 +245,8 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         for token in closing.map(|(&token, _)| token).collect::<Vec<_>>() {
             self.close(token, &Closed::Rekeyed, now);
         }
-        (self.tls, self.awaits_revocations) = (Some(tls), false);
+        // A peer that has not heard of this node's revocation would still complete a quorum with it.
+        (self.drops_messages, self.tls) = (tls.status().is_revoked, Some(tls));
     }
 
     /// Ends the connections that have taken too long to open.

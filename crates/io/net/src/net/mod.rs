@@ -59,7 +59,8 @@ pub struct Accepted(Box<Connection>);
 pub struct Net<M> {
     identity: Identity,
     tls: Option<Tls>,
-    awaits_revocations: bool,
+    /// Whether this node has yet to learn the revocations, or is revoked itself.
+    drops_messages: bool,
     send_workers: bool,
     directory: BTreeMap<NodeId, String>,
     epoll: Arc<OwnedFd>,
@@ -99,7 +100,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
                 version: settings.version,
             },
             tls: settings.tls,
-            awaits_revocations: false,
+            drops_messages: false,
             send_workers: settings.send_workers,
             directory: settings.peers,
             epoll,
@@ -291,7 +292,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         let Peer { traffic, bulk_until, .. } = self.peers.get_mut(from).expect("a link has a peer");
         let before = traffic.received_bytes;
         stream.read(&mut self.scratch, |bytes| {
-            let inbox = (!self.awaits_revocations).then_some(&mut *inbox);
+            let inbox = (!self.drops_messages).then_some(&mut *inbox);
             Ok(decoder.feed(bytes, deliver(*from, traffic, inbox))?)
         })?;
         if is_bulk((traffic.received_bytes - before) as usize, || now + BULK_LASTS - *bulk_until) {
