@@ -21,14 +21,12 @@ pub fn members_file(config: &Config) -> PathBuf {
 
 /// Fails if this node answers at its address. It must not be listening yet.
 pub fn expect_none(config: &Config, tls: Option<Tls>) -> Result<(), Error> {
-    let node = config.node;
-    let Some(address) = KnownEntries::address_in(&members_file(config), node) else {
-        return Ok(());
-    };
+    let (node, members) = (config.node, members_file(config));
     let querier = Querier { cluster: config.qualified_name(), node, tls };
     let (sender, found) = mpsc::channel();
-    // The thread is not joined, because a name lookup has no timeout.
+    // The thread is not joined, because neither a read of the disk nor a name lookup has a timeout.
     thread::spawn(move || {
+        let Some(address) = KnownEntries::address_in(&members, node) else { return };
         let answer = querier.ask(node, &address, TIMEOUT).unwrap_or_default();
         if serde_json::from_slice::<serde_json::Value>(&answer).is_ok() {
             _ = sender.send(address);
