@@ -30,6 +30,7 @@ use crate::survey::Survey;
 use crate::{list, node_id};
 
 #[derive(Args)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent options")]
 pub struct Create {
     /// Empty or new directories inside a mount
     #[arg(value_name = "PATH", required = true)]
@@ -48,6 +49,9 @@ pub struct Create {
     resume: bool,
     #[arg(skip)]
     quiet: bool,
+    /// Whether to fail at once, instead of waiting for a node that is down.
+    #[arg(skip)]
+    needs_nodes_up: bool,
 }
 
 /// What choosing a number and copies needs to know of the volumes that exist.
@@ -113,7 +117,15 @@ impl KnownVolumes {
 
 impl Create {
     pub fn spread(paths: Vec<PathBuf>, quiet: bool) -> Self {
-        Self { paths, primary: None, replicas: Vec::new(), spread: true, resume: true, quiet }
+        Self {
+            paths,
+            primary: None,
+            replicas: Vec::new(),
+            spread: true,
+            resume: true,
+            quiet,
+            needs_nodes_up: true,
+        }
     }
 
     pub fn run(&self) -> Result<()> {
@@ -168,7 +180,8 @@ impl Create {
                 member.state = MemberState::Draining;
             }
         }
-        Ok(Some(Fleet::new(&members)).filter(|up| up.active().count() >= COPIES).unwrap_or(all))
+        let up = Fleet::new(&members);
+        Ok(if self.needs_nodes_up || up.active().count() >= COPIES { up } else { all })
     }
 
     /// Closes a directory, and puts a volume for it in the map. Returns the volume's entry and what

@@ -125,7 +125,8 @@ fn list_volumes(cluster: &Cluster, json: bool) -> Result<()> {
 
 /// Makes each of these empty directories a volume, unless it is one, and spreads them over the nodes.
 pub fn create_missing(paths: &[PathBuf], quiet: bool) -> Result<()> {
-    create::Create::spread(paths.to_vec(), quiet).run()
+    create::Create::spread(paths.to_vec(), quiet).run().context(
+"cannot make the volumes, each of which needs three nodes up. A restore into another directory makes none")
 }
 
 pub fn locate(Locate { path, no_follow, json }: &Locate) -> Result<()> {
