@@ -65,7 +65,7 @@ The new limit applies in every mode, and whether or not an import is under way. 
 | --- | --- | --- |
 | 5 | The loss of a writer on the bare mount excuses no error. The 5 s stay, since the primary records a loss only when the lease has ended, and a descriptor from before that must hear of it. A writer stops at its first error, so there is nothing to count. | `1-short` passed twice. |
 | 8 | Movers and senders begin after the migration. | The plan passed, with 118,000 transfers judged. |
-| 9 | Half of the freezes stop the supervisor too. A seed's other choices are as before. | One plan, whose two freezes happened to be short |
+| 9 | Half of the freezes stop the supervisor too. A seed's other choices are as before. | On ae3f8770, `random-plan 1703 70 all` passed, with a freeze of 7 s. |
 | 15 | A service may be throttled once for each of its own workers that was killed on that node. | Its own test and the six failover tests passed. |
 | 18 | Hibernation is tested with the example's spare workers, in both formats, and with real descriptors too. | All three tests passed. |
 | 19 | `scripts/explore` draws a new seed. | The property tests passed with seed 170109. |
