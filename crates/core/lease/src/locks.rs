@@ -256,6 +256,11 @@ impl<W: Clone + Eq> LockTable<W> {
         self.counts.contains_key(&holder)
     }
 
+    /// Whether an owner holds any lock on the file.
+    pub fn is_held_by(&self, inode: InodeId, session: SessionId, owner: LockOwner) -> bool {
+        self.held(inode).iter().any(|held| held.owner() == (session, owner))
+    }
+
     /// The owners of a session's exclusive locks on the file. A restored next holder is among them.
     pub fn exclusive_owners(
         &self,

@@ -179,13 +179,15 @@ impl Primary {
         let holds_another = job.request.is_by_holder;
         let is_shared = job.request.caller.premise == Some(Premise::SharesOwner);
         self.locks.announced.remove(&(job.session, job.request.request_id));
-        let set =
-            if wait && lock.mode != LockMode::Unlocked && self.awaits_earlier_waits(env.shared.now)
-            {
-                Err(Errno::EAGAIN)
-            } else {
-                self.locks.table.set_holding(inode, holder, lock, holds_another)
-            };
+        // A holder waits for no waiter, and would give up its `flock` by joining the queue.
+        let may_queue = wait
+            && lock.mode != LockMode::Unlocked
+            && !self.locks.table.is_held_by(inode, job.session, lock.owner);
+        let set = if may_queue && self.awaits_earlier_waits(env.shared.now) {
+            Err(Errno::EAGAIN)
+        } else {
+            self.locks.table.set_holding(inode, holder, lock, holds_another)
+        };
         let granted = match set {
             Err(Errno::EAGAIN) if wait => self
                 .locks
