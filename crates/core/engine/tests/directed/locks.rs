@@ -762,3 +762,25 @@ fn a_holder_that_locks_again_during_a_takeover_keeps_its_flock() {
         }
     }
 }
+
+/// UF4. The next daemon does not know which thread took a lock.
+#[test]
+#[should_panic(expected = "the deadlock lasts")]
+fn known_bug_a_deadlock_of_single_threads_is_found_at_once_after_a_reload() {
+    let mut rig = Rig::new();
+    let first = rig.create(D);
+    let second = rig.open(B, first.file);
+    let take = |rig: &mut Rig, open: Open, start| {
+        let (owner, mode) = (LockOwner::Range(open.pid.into()), LockMode::Exclusive);
+        let lock = Lock { owner, mode, start, end: start, pid: 0 };
+        rig.task = emberfs_types::Task::Thread(open.pid);
+        let call = rig.begin_mounted(open, Op::Lock { lock, wait: true });
+        rig.run(2 * SETTLE);
+        rig.answer(call)
+    };
+    assert_eq!(take(&mut rig, first, 0), Some(Ok(Reply::Done)));
+    assert_eq!(take(&mut rig, second, 1), Some(Ok(Reply::Done)));
+    rig.reload(D);
+    assert_eq!(take(&mut rig, first, 1), None);
+    assert_eq!(take(&mut rig, second, 0), Some(Err(Errno::EDEADLK)), "the deadlock lasts");
+}
