@@ -24,6 +24,9 @@ The taker may be waiting for that very thread, which nobody can tell. So after 1
 
 A true deadlock with such a wait lasts 10 s. A cycle that the taker would have ended later than that still gets `EDEADLK`.
 
+The independent test of this fix found the same delay for a process's own lock on the bare mount, and for a single thread after a reload (UF4, open). A kept session does not name a lock's thread.
+Guessing the main thread would bring the false error back for some programs, so we kept the delay.
+
 ## Test
 
 Case SH8c, and `a_cycle_that_another_thread_can_end_is_a_deadlock_only_if_it_lasts` in the engine, which also has both kinds of true deadlock.

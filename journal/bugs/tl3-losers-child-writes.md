@@ -17,6 +17,10 @@ The recovery table has the opener after each open file's entry, where earlier re
 
 **Still open (TL3c):** the node knows only who opened a descriptor, and forgets a loser when it exits. Nor does the child's write carry a tag, so one that is already on its way to another volume is not revoked.
 
+We tried failing each write through another process's descriptor that is older than any live process's loss of a lock. The engine's test of TL3c then passed, and none of its directed tests broke.
+We dropped that, because one user's stale lock file would end every inherited descriptor on the node, and it covers neither an exited holder nor a write on its way.
+Not tried: listing a loser's descriptors at its loss, fencing those that it opened at its exit, and giving a child's write the opener's guard.
+
 ## Cost
 
 Such a write fails even if it had nothing to do with the lock, as to a log that a parent has opened for its workers.
