@@ -17,3 +17,8 @@ An owner that holds a lock on the file is queued only if another's lock is in it
 ## Test
 
 `a_holder_that_locks_again_during_a_takeover_keeps_its_flock` in the engine.
+
+## Shared locks (UR1)
+
+The independent test of this fix showed the same for a repeated `LOCK_SH`. The restored lock of the next holder stood in its way, since only an exclusive holder could pass that.
+Any holder that asks for what it has now passes. The same test covers it, and failed before.

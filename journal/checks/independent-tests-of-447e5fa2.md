@@ -1,6 +1,6 @@
 # Independent tests of 447e5fa2, and of its fixes
 
-Three tests took 447e5fa2, and four more each took one group of fixes. All ran the unchanged programs as separate processes, and repeated each find with a control.
+Three tests took 447e5fa2, and five more each took one group of fixes. All ran the unchanged programs as separate processes, and repeated each find with a control.
 The machine was overloaded, so slow calls are only leads. [The known issues](../../docs/known-issues.md) say which ids are still open, and `journal/bugs` has each fix.
 
 ## The core and its disks
@@ -50,6 +50,7 @@ It did not test `migrate`, etcd with TLS, systemd, `--remote`, real disks or slo
 | Commands and backups, at 1b75c746 | UT1 to UT5. UT4 is a loss. | UT1, UT2, UT5 | Rollbacks, `preinst`, `--remote`, `prune`, `verify`, `undelete` and the scheduler |
 | Fences and deadlines, at ae3f8770 | UF1 to UF4. UF1 and UF3 are losses. | UF1, UF2, UF4 | V21, RL1r, SH9b, BF2b, J15 and Y8. K49 was tested lightly. |
 | The core and storage, at ae3f8770 | UC1, UC2 | Both | K2b, ST1r, AD2c, NC5, S8, and the failure of J35's check |
+| The repairs of those finds, at 20302243 | UR1, whose fix has had no such test | It is a remainder of UF1. | The repairs of UT1, UT2, UT5, UC1, UC2 and UL2, twin servers, and mixed releases |
 
 Leads:
 
@@ -57,11 +58,13 @@ Leads:
 - `wanted_by` seems to take a thread whose system call it cannot read for one that wants no lock.
 - After 64 later losses, an accepted loss no longer fences a node that returns. That node's next `fsync` still fails.
 - `ok-to-stop` may pass before a primary notices that it has lost etcd.
+- If a damaged entry keeps the watch of the map from starting, a later revocation may block all of that node's claims.
+- A restore into a new cluster with the old id only warns of files that were moved out of the root volume.
 - A shell's writes through an inherited descriptor took twice as long under the library, in one run.
 
 ## Edited tests
 
-Those four tests also judged each edit of an existing test in their group, mostly by reading. All were as strict or stricter, except these:
+Those five tests also judged each edit of an existing test in their group, mostly by reading. All were as strict or stricter, except these:
 
 | test | verdict |
 | --- | --- |
@@ -69,6 +72,7 @@ Those four tests also judged each edit of an existing test in their group, mostl
 | Case U8 (0f3a6ac3) | The same check with an easier trigger: node 3 runs during the creation. |
 | `recovery.rs` in replication (b1f49ce6) | Partly weaker. The sweep is broader, but no test now shows directly that a copy which missed the creation must not stand in. |
 | The engine's rig and the simulator (88b274c9) | As strict, but their processes with the library always have an exit guard. |
+| `a_restart_fences_the_lock_holders_of_each_shard_and_nobody_else` (3c4443da) | As strict for its new set-up. It had demanded a write that the fix of TL3 refuses, and does not yet demand that refusal. |
 | `a_change_that_a_reload_left_unanswered_lands_on_no_later_one` (new) | It makes no later write. |
 
 The cases AD2a and AD2b are unedited, but no longer reach the code that keeps a journal.

@@ -433,10 +433,10 @@ impl<W: Clone + Eq> LockTable<W> {
                 || self.holds_any(claim.holder)
                 || held.iter().any(|held| held.owner() == claim.owner())
         };
-        // Not even a restored next holder stands in the way of a downgrade.
+        // Not even a restored next holder stands in the way of a downgrade or a repetition.
         let is_spanned_by = |held: &OwnedLock| {
             held.owner() == claim.owner()
-                && held.lock.mode == LockMode::Exclusive
+                && (held.lock.mode == LockMode::Exclusive || held.lock.mode == claim.lock.mode)
                 && held.lock.start <= claim.lock.start
                 && claim.lock.end <= held.lock.end
         };

@@ -740,10 +740,11 @@ fn a_cycle_that_another_thread_can_end_is_a_deadlock_only_if_it_lasts() {
     }
 }
 
-/// UF1.
+/// UF1 and UR1.
 #[test]
 fn a_holder_that_locks_again_during_a_takeover_keeps_its_flock() {
-    for mode in [LockMode::Exclusive, LockMode::Shared] {
+    use LockMode::{Exclusive, Shared};
+    for (held, mode) in [(Exclusive, Exclusive), (Exclusive, Shared), (Shared, Shared)] {
         let flock = |handle, mode| {
             let owner = LockOwner::Flock(handle);
             Op::Lock { lock: Lock { owner, mode, start: 0, end: Lock::END, pid: 0 }, wait: true }
@@ -751,9 +752,9 @@ fn a_holder_that_locks_again_during_a_takeover_keeps_its_flock() {
         for (near, far) in [(D, B), (B, D), (D, C), (C, D)] {
             let mut rig = Rig::new();
             let holder = rig.create(near);
-            rig.call(holder, flock(holder.handle, LockMode::Exclusive)).unwrap();
+            rig.call(holder, flock(holder.handle, held)).unwrap();
             let waiter = rig.open(far, holder.file);
-            let wait = rig.begin_mounted(waiter, flock(waiter.handle, LockMode::Exclusive));
+            let wait = rig.begin_mounted(waiter, flock(waiter.handle, Exclusive));
             rig.run(SETTLE);
             rig.isolate(&[A]);
             rig.call(holder, flock(holder.handle, mode)).expect("the holder has lost its lock");
