@@ -17,11 +17,11 @@ Only a revocation keeps out a second holder of a number. `enroll --address` made
 A peer also ignores an incarnation for good, once another of that node has answered a heartbeat that was sent after the first was met. On one server the first has then ended. So a server that was only paused or cut off no longer counts (TC1e), and a peer that hears both servers counts neither.
 At first the later one stayed. That lost 5 of 5 messages when the old server booted and never reached node 3, since node 1 settled on it, and node 3 on the new one.
 
-TC1d remains: such a server boots while it cannot reach its twin, and some peer hears only the old one. A peer whose daemon has restarted has also forgotten the incarnations. What we ruled out:
+TC1d remained, and has [its own fix](tc1d-map-names-the-server.md): such a server boots while it cannot reach its twin, and some peer hears only the old one. A peer whose daemon has restarted has also forgotten the incarnations. What we ruled out:
 
 - Refusing by source address, or a node that cannot reach itself at its own address. That would refuse sound nodes behind NAT or with two interfaces.
 - Refusing a start on an empty disk without a new `enroll`. A node must be able to return with an empty disk.
-- A generation for each disk, in the map. The old server looks just like a node that has its first disk back after a repair, which must work too. It would take an identity for each machine, and we have not built that.
+- A generation for each disk, in the map. The old server looks just like a node that has its first disk back after a repair, which must work too.
 
 ## Cost
 
@@ -30,4 +30,4 @@ After two servers have run as one node, the one that stays counts again only onc
 
 ## Test
 
-Cases TC1a to TC1c, and TC1e, which lost 28 of 28 messages at 447e5fa2. Case TC1d is an expected failure.
+Cases TC1a to TC1c, and TC1e, which lost 28 of 28 messages at 447e5fa2.

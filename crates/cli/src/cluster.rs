@@ -339,7 +339,8 @@ impl Move {
 /// Stores a node's entry. Fails if the map has kept a later one instead.
 pub fn store_member(map: &dyn Map, member: &Member) -> Result<()> {
     with_retries(|| map.set_member(member))?;
-    let is_alike = |it: &Member| *it == Member { version: it.version, ..member.clone() };
+    let is_alike =
+        |it: &Member| *it == Member { version: it.version, tenure: it.tenure, ..member.clone() };
     ensure!(
         with_retries(|| map.members())?.iter().any(is_alike),
         "node {}'s entry in the map has been changed meanwhile; run this command again",

@@ -28,7 +28,7 @@ use crate::inheritance::{GATE_VARIABLE, PROOF_VARIABLE, inherited};
 use crate::moves::Moves;
 use crate::process::{StopSignals, start_logging};
 use crate::shared_area::{self, ENGINE_CACHE_SHARE};
-use crate::{Error, dirs, http, identity, migration, restart, slow_disks};
+use crate::{Error, dirs, http, identity, migration, restart, slow_disks, twin};
 
 /// Names a [`Bug`] to plant, in a build that can have them.
 ///
@@ -93,6 +93,7 @@ fn live(config: Result<Config, Error>, path: &Path) -> Result<(), (Exit, Error)>
     core.run(since)
         .map_err(|error| match error {
             Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
+            Error::Superseded => (Exit::Superseded, error),
             Error::StoreHasRoom | Error::CopiesAreBack => (Exit::StartAgain, error),
             Error::StoreDamaged => rebuild(error),
             _ => (Exit::Failed, error),
@@ -177,8 +178,10 @@ fn open(
     };
     let metadata_entries = recovery.copies.values().filter_map(|copy| copy.metadata.as_ref());
     let held = metadata_entries.map(|metadata| metadata.placement.clone());
-    let mut memory = emberfs_map::KnownEntries::open(held, crate::twin::members_file(config));
+    let mut memory = emberfs_map::KnownEntries::open(held, twin::members_file(config));
     memory.lacks_journal = absence.is_some();
+    let server = absence.is_none().then(|| twin::server_id(config)).transpose()?;
+    memory.tenancy = server.and_then(|it| twin::tenancy(config, it, &recovery, &version)).into();
     let wake = mailboxes.map_waker();
     let map = emberfs_map::Service::start(config.open_map()?, config.node, memory, wake)?;
     let shelves =
@@ -200,7 +203,8 @@ fn open(
     }
     let settings = emberfs_engine::Config {
         node: config.node,
-        incarnation: Incarnation(RandomState::new().hash_one(started)),
+        incarnation: Incarnation(RandomState::new().hash_one(started))
+            .on(server.unwrap_or_default()),
         shard: ShardId::FIRST,
         dirsync: config.dirsync,
         kernel_passes_sync: Features::inherited().passes_sync,

@@ -13,6 +13,8 @@ pub enum Exit {
     Stopped = 0,
     Failed = 1,
     Unmounted = 69,
+    /// Another server has taken over the node.
+    Superseded = 71,
     /// It cannot start, because the runtime directory is full.
     NoRuntimeRoom = 73,
     /// It must open its shared area afresh, and is fit to run again.
@@ -70,6 +72,11 @@ pub enum Error {
          under a new number"
     )]
     Replaced(String),
+    #[error(
+        "another server runs this node, and has started since this one did. Keep one of the two off, and \
+         start the other again"
+    )]
+    Superseded,
     #[error(
         "the disk of {} is not mounted on {}. Mount it, or an empty disk in its place. If the directory \
          is to do without that disk from now on, delete {} and restart the node",

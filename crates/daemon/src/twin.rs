@@ -1,18 +1,27 @@
 //! Keeps a replaced server from starting beside its replacement, if both have the node's files and name.
 //! The peers would take the two for one copy, and each could then complete a different quorum.
+//! If it cannot reach its replacement, the map names only one of the two, and the other stops.
 
+use std::hash::{Hash, Hasher};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::mpsc;
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use emberfs_admin::Config;
-use emberfs_map::KnownEntries;
-use emberfs_net::{Querier, Tls};
+use emberfs_journal::Recovery;
+use emberfs_map::{KnownEntries, Location, Tenancy};
+use emberfs_net::{ClusterVersion, Querier, Tls};
+use emberfs_types::{ServerId, Version};
+use siphasher::sip::SipHasher13;
+use tracing::warn;
 
-use crate::Error;
+use crate::{Error, dirs};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// A file in the runtime directory, which keeps the server's id the same through a restart of the daemon.
+const SERVER_ID: &str = "server-id";
 
 /// Where the node keeps the cluster's members.
 pub fn members_file(config: &Config) -> PathBuf {
@@ -33,4 +42,34 @@ pub fn expect_none(config: &Config, tls: Option<Tls>) -> Result<(), Error> {
         }
     });
     found.recv_timeout(TIMEOUT).map_or(Ok(()), |address| Err(Error::Replaced(address)))
+}
+
+/// An id that a reboot keeps, and that a copy of the node's files does not take along. Another id costs
+/// only a write to the map.
+pub fn server_id(config: &Config) -> Result<ServerId, Error> {
+    let path = config.runtime_dir().join(SERVER_ID);
+    if let Some(kept) = fs::read_to_string(&path).ok().and_then(|it| it.parse().ok()) {
+        return Ok(ServerId(kept));
+    }
+    let dir = fs::metadata(&config.data_dir).map_err(Error::file(&config.data_dir))?;
+    let mut hasher = SipHasher13::new();
+    (fs::read("/etc/machine-id").ok(), dir.ino(), dir.created().ok()).hash(&mut hasher);
+    let id = ServerId::from_hash(hasher.finish());
+    if let Err(error) = dirs::replace_file(&path, &id.to_string()) {
+        warn!("cannot write {}: {error}", path.display());
+    }
+    Ok(id)
+}
+
+/// `None` if the map is a directory, which no second server can use.
+pub fn tenancy(
+    config: &Config,
+    server: ServerId,
+    recovery: &Recovery,
+    version: &ClusterVersion,
+) -> Option<Tenancy> {
+    let has_caught_up = recovery.copies.values().any(|copy| copy.caught_up.is_some());
+    let version = version.clone();
+    matches!(config.map, Location::Etcd(_))
+        .then(|| Tenancy::new(server, has_caught_up, move || version.get() >= Version::V4))
 }

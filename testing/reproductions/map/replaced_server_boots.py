@@ -4,11 +4,13 @@
 plaintext: the cluster has no TLS, and the new server is enrolled at a new address.
 renew:     it is enrolled at a new address with `--renew`, which leaves the old certificate valid.
 copied:    it gets the old one's files and address, as by a host name.
-hidden:    as `copied`, but the old server cannot reach the new one as it boots.
+hidden:    as `copied`, but the old server cannot reach the new one as it boots, nor node 3. Node 1 hears only the old one.
+unfinalized: as `hidden`, at version 3.
 resumed:   as `hidden`, but the old server was only paused, and reaches only node 1 when it resumes.
 
 Right: `enroll` refuses, or the old server does not start. Otherwise each can complete a quorum in a partition.
-One that resumes loses no confirmed message, with the network split between {1, old 2} and {new 2, 3, etcd}.
+One that is hidden or resumes loses no confirmed message, with the network split between {1, old 2} and {new 2, 3, etcd}.
+After a hidden one's start, only one of the two goes on running.
 """
 
 import os
@@ -37,18 +39,36 @@ def split(f):
     send(f.pids(2), signal.SIGCONT)
     confirmed = []
     deliver(f.mount(1), confirmed)
-    until("a takeover", lambda: rig.serves(f"{f.mount(3)}/v"))
+    if f.is_up(4):
+        until("a takeover", lambda: rig.serves(f"{f.mount(3)}/v"))
     f.kill(2), f.heal()
     until("one primary", lambda: all(rig.serves(f"{f.mount(n)}/v") for n in (1, 3)))
     lost = sum(rig.contents(f"{f.mount(3)}/{name}") != name.encode() for name in confirmed)
     return not lost, f"{lost} of {len(confirmed)} confirmed messages are lost"
 
 
+def boot_hidden(f):
+    f.mute(2, 2, 3), f.deafen(1, 2), f.mute(1, 2), f.start(2)
+    until("the old server", lambda: f.is_mounted(2) and f.daemon(2) or not f.is_up(2))
+    is_alone = rig.eventually(lambda: not (f.is_up(2) and f.is_up(4)), 10)
+    if f.is_up(2):
+        f.deafen(1, 3), f.mute(1, 3)
+        until("the old server to complete a quorum", lambda: rig.serves(f"{f.mount(1)}/v"))
+    is_kept, said = split(f)
+    is_alone &= "another server runs this node" in f.log(2) + f.log(4)
+    return is_kept and (is_alone or VARIANT == "unfinalized"), said
+
+
 def case():
-    f = Fleet(3, settings='polling = "never"\n' + "plaintext = true\n" * (VARIANT == "plaintext"))
+    f = Fleet(3, settings='polling = "never"\n' + "plaintext = true\n" * (VARIANT == "plaintext"), start=False)
+    if VARIANT == "unfinalized":
+        must("sed -i 's/^first_version = .*/first_version = 3/' cluster/cluster.toml cluster/node/*/config.toml")
+    f.start(*f.nodes)
+    until("a healthy cluster", f.is_well)
     until("the list of nodes", lambda: b"10.9.0.2" in (rig.contents("data2/nodes.json") or b""))
-    if VARIANT == "resumed":
+    if VARIANT in ("hidden", "unfinalized", "resumed"):
         f.volume("v", primary=1, replicas="2,3")
+    if VARIANT == "resumed":
         send(f.pids(2), signal.SIGSTOP)
     else:
         f.kill(2)
@@ -69,8 +89,8 @@ def case():
     f.config(4).write_text(f'runtime_dir = "/dev/shm/machine4"\n{text}')
     f.start(4)
     until("the replacement", lambda: f.is_mounted(4) and f.is_well())
-    if VARIANT == "hidden":
-        f.mute(2, 2)
+    if VARIANT in ("hidden", "unfinalized"):
+        return boot_hidden(f)
     if VARIANT == "resumed":
         return split(f)
     f.start(2)

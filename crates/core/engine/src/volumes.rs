@@ -196,6 +196,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.settle();
     }
 
+    /// See [`emberfs_replication::Replicator::set_server`].
+    pub fn set_server(&mut self, node: NodeId, server: emberfs_types::ServerId) {
+        self.replicator.set_server(node, server);
+    }
+
     /// See [`emberfs_replication::Replicator::set_barred`].
     pub fn set_barred(&mut self, nodes: Vec<NodeId>) {
         self.replicator.set_barred(nodes);

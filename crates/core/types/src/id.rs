@@ -38,6 +38,33 @@ id! {
     Incarnation(u64)
 }
 id! {
+    /// Tells apart the servers that have run one node. It has 24 bits.
+    ServerId(u32)
+}
+
+impl ServerId {
+    /// Takes the highest bits of a hash.
+    pub const fn from_hash(hash: u64) -> Self {
+        Self((hash >> Incarnation::RANDOM_BITS) as u32)
+    }
+}
+
+impl Incarnation {
+    const RANDOM_BITS: u32 = 40;
+
+    /// The same incarnation, made to name its server.
+    #[must_use]
+    pub fn on(self, server: ServerId) -> Self {
+        Self(u64::from(server.0) << Self::RANDOM_BITS | (self.0 % (1 << Self::RANDOM_BITS)))
+    }
+
+    /// The server that it names. Up to release 0.4 that is random too.
+    pub const fn server(self) -> ServerId {
+        ServerId::from_hash(self.0)
+    }
+}
+
+id! {
     /// A subtree of the namespace: the unit of placement, ordering and takeover.
     VolumeId(u32)
 }

@@ -9,6 +9,7 @@
 //! PREFIX/heard/N    the era in which node N last checked in
 //! PREFIX/mark/N     empty, and written whenever node N raises its watermark
 //! PREFIX/revoked    the list of revoked certificates
+//! PREFIX/tenures    empty, and written whenever a server takes over a node from another
 //! ```
 //!
 //! A change also writes its notification keys (`news`) in the same transaction. A watch delivers
@@ -83,6 +84,8 @@ pub struct Etcd {
     past: Arc<Mutex<era::Past>>,
     /// The revision of the last list of revocations that a watch has passed on. Swaps fail beside any other.
     revocations_known: Arc<Mutex<Option<i64>>>,
+    /// The revision up to which a watch has passed on the nodes' entries. Swaps fail after a later change of tenure.
+    tenures_known: Arc<Mutex<Option<i64>>>,
 }
 
 struct Member {
@@ -178,6 +181,7 @@ impl Etcd {
             seal_key: None,
             past: Arc::default(),
             revocations_known: Arc::default(),
+            tenures_known: Arc::default(),
         })
     }
 
@@ -248,6 +252,10 @@ impl Etcd {
 
     fn revoked_key(&self) -> String {
         format!("{}/revoked", self.prefix)
+    }
+
+    fn tenures_key(&self) -> String {
+        format!("{}/tenures", self.prefix)
     }
 
     fn last_to_answer(&self) -> &Arc<Member> {
@@ -421,13 +429,17 @@ impl Map for Etcd {
             let stored = reply.kvs().first();
             let found = stored.map(|it| self.decode(it, Era(0))).transpose()?;
             let found = found.flatten().and_then(Entry::member);
-            if found.as_ref().is_some_and(|found| found.version > node.version || found == node) {
+            let node = &node.merged(found.as_ref());
+            if found.as_ref() == Some(node) {
                 return Ok(());
             }
+            let is_takeover =
+                found.as_ref().is_some_and(|it| it.tenure.is_some() && it.tenure != node.tenure);
             let since = stored.map_or(0, KeyValue::mod_revision);
             let unchanged = Compare::mod_revision(key.clone(), CompareOp::Equal, since);
             let value = self.encode(node, era, found.and(stored).map(KeyValue::value));
-            let puts = puts([key.clone(), self.news_for_all()], &value);
+            let mut puts = puts([key.clone(), self.news_for_all()], &value);
+            puts.extend(is_takeover.then(|| TxnOp::put(self.tenures_key(), "", None)));
             let txn = Txn::new().when([unchanged]).and_then(puts);
             if self.call(async |mut client| client.txn(txn).await)?.succeeded() {
                 return Ok(());

@@ -17,6 +17,7 @@ mod removals;
 mod restore;
 mod seal;
 mod service;
+mod tenancy;
 mod watermark;
 
 use std::io;
@@ -34,6 +35,7 @@ pub use migration::{MigrationProgress, Nonces};
 pub use restore::KnownEntries;
 pub use seal::SealKey;
 pub use service::{REQUEST_TIMEOUT, Service, WatchScope};
+pub use tenancy::Tenancy;
 pub use watermark::Watermark;
 
 /// Why the map gave no answer. A swap or a creation that fails may still have happened.
@@ -67,6 +69,9 @@ pub enum Error {
     /// A swap named a volume that was never created.
     #[error("the map has no volume {0}")]
     NoVolume(VolumeId),
+    /// The node's entry has a later [`Tenure`](emberfs_types::Tenure) than this server's.
+    #[error("the map names another server as this node")]
+    Superseded,
 }
 
 /// The outcome of each request of a batch, in order, unless the batch has failed as a whole.
@@ -144,7 +149,7 @@ pub trait Map: Send + Sync {
     /// Every placement, in order of volume.
     fn list(&self) -> Result<Vec<Placement>, Error>;
 
-    /// Stores a node's entry, unless the map has a later version of it.
+    /// Stores a node's entry, [merged](Member::merged) with the one that the map has.
     fn set_member(&self, member: &Member) -> Result<(), Error>;
 
     /// Every member, in order of node.
@@ -210,6 +215,9 @@ pub trait Watch: Send {
     /// claim could otherwise overtake the watch, and win the vote of a server that has been replaced.
     /// A map on one machine has no partitions.
     fn guard_swaps(&self) {}
+
+    /// Likewise makes them fail if a server has taken over a node since the entries that [`Self::next`] has given.
+    fn guard_swaps_by_tenures(&self) {}
 
     /// Whether the listing of every entry has more pages. No volume is on a later page than the one
     /// that holds its junction, as that was made first.

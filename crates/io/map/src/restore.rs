@@ -18,7 +18,7 @@ use tracing::warn;
 
 use crate::kept_file::{self, KeptFile};
 use crate::removals::{Removal, Removals};
-use crate::{Entry, Error, Map, Swap, checked_json};
+use crate::{Entry, Error, Map, Swap, Tenancy, checked_json};
 
 /// What a node remembers of the map.
 #[derive(Default)]
@@ -31,6 +31,8 @@ pub struct KnownEntries {
     pub(crate) removals: Removals,
     /// Whether the node runs without its journal, and so cannot say that it has written back its entries.
     pub lacks_journal: bool,
+    /// `None` if the daemon has no copies, or if only one machine can use the map.
+    pub tenancy: Mutex<Option<Tenancy>>,
 }
 
 /// The entries that a listing has not shown to be as good as the node's own.
@@ -55,6 +57,7 @@ impl KnownEntries {
             watermark_file: Some(file.with_file_name("map-watermark.json")),
             file: Some(KeptFile::new(file)),
             lacks_journal: false,
+            tenancy: Mutex::default(),
         }
     }
 
@@ -66,6 +69,13 @@ impl KnownEntries {
 
     pub(crate) fn watermark_file(&self) -> Option<PathBuf> {
         self.watermark_file.clone()
+    }
+
+    /// The node's entry with this server's tenure, if that is yet to be stored. Fails if this server must stop.
+    pub(crate) fn check_tenure(&self, node: NodeId) -> Result<Option<Member>, Error> {
+        let (mut tenancy, own) = (lock(&self.tenancy), lock(&self.members).get(&node).cloned());
+        let Some((tenancy, own)) = tenancy.as_mut().zip(own) else { return Ok(None) };
+        Ok(tenancy.check(own.tenure)?.map(|it| Member { tenure: Some(it), ..own }))
     }
 
     pub(crate) fn keep_placement(&self, entry: Placement) {
@@ -82,14 +92,8 @@ impl KnownEntries {
     pub(crate) fn keep_members(&self, heard: &mut [Member]) {
         let (mut members, mut is_news) = (lock(&self.members), false);
         for member in heard {
-            match members.get(&member.node) {
-                Some(known) if known.version > member.version => member.clone_from(known),
-                Some(known) if known == member => {}
-                _ => {
-                    members.insert(member.node, member.clone());
-                    is_news = true;
-                }
-            }
+            *member = member.merged(members.get(&member.node));
+            is_news |= members.insert(member.node, member.clone()).as_ref() != Some(member);
         }
         if let Some(file) = self.file.as_ref().filter(|_| is_news) {
             let all: Vec<_> = members.values().collect();
@@ -113,7 +117,7 @@ impl Gaps {
         for entry in listed {
             match entry {
                 Entry::Member(found) => {
-                    if self.members.get(&found.node).is_some_and(|it| it.version <= found.version) {
+                    if found.merged(self.members.get(&found.node)) == *found {
                         self.members.remove(&found.node);
                     }
                 }

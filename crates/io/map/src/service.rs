@@ -76,6 +76,7 @@ struct Shared {
     watermark: Option<WatermarkWriter>,
     scope: WatchScope,
     is_down: AtomicBool,
+    is_superseded: AtomicBool,
     refuses_writes: AtomicBool,
     requests: Mutex<Requests>,
     submitted: Condvar,
@@ -104,6 +105,8 @@ struct Requests {
     write_back: Option<(Vec<u8>, Vec<u8>)>,
     /// When to withdraw the statement that this node has been given up, if the map has that.
     withdraw_at: Option<Instant>,
+    /// When this server's tenure may be written again.
+    rewrite_tenure_at: Option<Instant>,
     /// The argument of the last [`Service::reread_members`], until its read begins.
     reread_asked: Option<emberfs_types::Instant>,
 }
@@ -130,6 +133,7 @@ impl Service {
             watermark,
             scope: WatchScope::default(),
             is_down: AtomicBool::new(false),
+            is_superseded: AtomicBool::new(false),
             refuses_writes: AtomicBool::new(false),
             requests: Mutex::default(),
             submitted: Condvar::new(),
@@ -175,6 +179,11 @@ impl Service {
     /// Whether the watch has failed, and no other has been made since.
     pub fn is_down(&self) -> bool {
         self.shared.is_down.load(Relaxed)
+    }
+
+    /// Whether another server has taken over this node. No swap succeeds any more, and the node must stop.
+    pub fn is_superseded(&self) -> bool {
+        self.shared.is_superseded.load(Relaxed)
     }
 
     /// Whether the map is down, or too slow for the node's start to wait for it.

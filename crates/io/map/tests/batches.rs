@@ -208,3 +208,31 @@ fn a_claim_fails_until_the_watch_has_passed_on_the_latest_revocations() {
     watch.guard_swaps();
     assert_eq!(claim_all(&*map, &entries, 2)[&VolumeId(0)], claimed(&entries[0], 2));
 }
+
+#[test]
+fn a_claim_fails_until_the_watch_has_passed_on_the_latest_tenure() {
+    use emberfs_types::{Member, ServerId, Tenure};
+    let etcd = EtcdCluster::start(&[]).unwrap();
+    let map = open(&etcd);
+    let entries = create(&*map, (0..1).map(entry));
+    let member = |version, generation| Member {
+        version,
+        tenure: Some(Tenure { generation, server: ServerId(generation as u32) }),
+        ..Member::new(NodeId(2), "mail2:7400".into())
+    };
+    let store = |it: Member| wait_for("the map", || map.set_member(&it).ok()).unwrap();
+    store(member(1, 1));
+    let mut watch = wait_for("a watch", || map.watch(Some(NodeId(1))).ok()).unwrap();
+    watch.next(Duration::ZERO).unwrap();
+    watch.guard_swaps_by_tenures();
+    store(member(0, 2));
+    assert!(map.swap(&entries[0], &claimed(&entries[0], 1)).is_err());
+
+    let news = wait_for("the news", || watch.next(Duration::ZERO).unwrap().pop()).unwrap();
+    assert_eq!(news.member(), Some(member(1, 2)));
+    watch.guard_swaps_by_tenures();
+    // An operator's change, by an entry that was read before the takeover.
+    store(member(2, 1));
+    assert_eq!(wait_for("the map", || map.members().ok()).unwrap(), [member(2, 2)]);
+    assert_eq!(claim_all(&*map, &entries, 2)[&VolumeId(0)], claimed(&entries[0], 2));
+}

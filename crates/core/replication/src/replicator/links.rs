@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use emberfs_types::{
-    Instant, Journal, LeaseTerm, MapRequest, NodeId, SpaceLevel, Version, VolumeId,
+    Incarnation, Instant, Journal, LeaseTerm, MapRequest, NodeId, ServerId, SpaceLevel, Version,
+    VolumeId,
 };
 
 use super::Replicator;
@@ -20,7 +21,9 @@ impl<J: Journal> Replicator<J> {
     /// Takes a message from another node.
     pub fn handle_message(&mut self, now: Instant, from: NodeId, message: Message) {
         self.cx.set_time(now);
-        if self.is_absent || self.cx.is_barred_from(from) {
+        let is_superseded =
+            self.cx.servers.get(&from).is_some_and(|&it| it != message.from.server());
+        if self.is_absent || self.cx.is_barred_from(from) || is_superseded {
             return;
         }
         let link = self.cx.links.entry(from).or_default();
@@ -39,14 +42,8 @@ impl<J: Journal> Replicator<J> {
             if link.incarnation.is_some() && !message.is_heartbeat() {
                 return;
             }
-            let (incarnation, met) = (Some(message.from), self.cx.now);
             link.history.meet(message.from, self.confirmations.next_ticket());
-            let history = std::mem::take(&mut link.history);
-            *link = Link { incarnation, history, met, is_urgent: true, ..Link::default() };
-            for copy in self.copies.all.values_mut() {
-                copy.handle_restart(&mut self.cx, from);
-            }
-            self.advance_all();
+            self.reset_link(from, Some(message.from));
         }
         match message.body {
             Body::Heartbeat(heartbeat) => {
@@ -84,6 +81,26 @@ impl<J: Journal> Replicator<J> {
                 (None, Topic::PreVote(..)) => self.look_up(volume),
                 (None, _) => {}
             },
+        }
+    }
+
+    /// Forgets all that a peer's last incarnation has said.
+    fn reset_link(&mut self, peer: NodeId, incarnation: Option<Incarnation>) {
+        let (met, link) = (self.cx.now, self.cx.links.entry(peer).or_default());
+        let history = std::mem::take(&mut link.history);
+        *link = Link { incarnation, history, met, is_urgent: true, ..Link::default() };
+        for copy in self.copies.all.values_mut() {
+            copy.handle_restart(&mut self.cx, peer);
+        }
+        self.advance_all();
+    }
+
+    /// Names the server that the map has for a node. No other counts as that node from now on (R13).
+    pub fn set_server(&mut self, node: NodeId, server: ServerId) {
+        self.cx.servers.insert(node, server);
+        let met = self.cx.links.get(&node).and_then(|link| link.incarnation);
+        if met.is_some_and(|it| it.server() != server) {
+            self.reset_link(node, None);
         }
     }
 

@@ -32,6 +32,7 @@ use super::Common;
 use super::mailbox::Inbox;
 use super::shard::{Input, Shard};
 use super::wire::{Control, Wire};
+use super::worker::Order;
 use crate::Error;
 use crate::backup::Backups;
 use crate::inheritance::{self, MAP_CACHE_VARIABLE};
@@ -167,6 +168,9 @@ impl Coordinator {
                 tick_at - now()
             });
             self.hear_map();
+            if self.map.is_superseded() {
+                self.common.mailboxes.worker(0).post(Order::Fail(Error::Superseded));
+            }
             if self.common.version.get() >= emberfs_types::Version::V3 {
                 self.common.store.cold().allow_packs();
             }
@@ -225,16 +229,13 @@ impl Coordinator {
     fn hear_map(&mut self) {
         loop {
             self.hear_revocations();
-            if let Some(members) = self.map.try_recv_members() {
-                for member in &members {
-                    self.map_cache.add(&Heard::Node(member.clone()));
-                }
-                self.learn_members(members);
-            } else if let Some((asked, members)) = self.map.try_recv_reread() {
+            self.hear_members();
+            if let Some((asked, members)) = self.map.try_recv_reread() {
                 self.apply_give_ups(asked, &members);
             } else if let Some(event) = self.map.try_recv() {
                 // A list that was sent just before the event may have come since the last look.
                 self.hear_revocations();
+                self.hear_members();
                 if let MapEvent::Seen(entry) | MapEvent::Read(entry) | MapEvent::Swapped(entry) =
                     &event
                 {
@@ -252,6 +253,15 @@ impl Coordinator {
             } else {
                 return self.fall_back_on_cache();
             }
+        }
+    }
+
+    fn hear_members(&mut self) {
+        while let Some(members) = self.map.try_recv_members() {
+            for member in &members {
+                self.map_cache.add(&Heard::Node(member.clone()));
+            }
+            self.learn_members(members);
         }
     }
 

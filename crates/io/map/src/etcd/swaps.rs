@@ -222,6 +222,9 @@ impl Etcd {
         if let Some(known) = *self.revocations_known.lock().expect("copying does not panic") {
             unchanged.push(Compare::mod_revision(self.revoked_key(), CompareOp::Equal, known));
         }
+        if let Some(known) = *self.tenures_known.lock().expect("copying does not panic") {
+            unchanged.push(Compare::mod_revision(self.tenures_key(), CompareOp::Less, known + 1));
+        }
         let put = |(key, lines): (_, Vec<Vec<u8>>)| TxnOp::put(key, lines.join(&SEPARATOR), None);
         Txn::new().when(unchanged).and_then(values.into_iter().map(put).collect::<Vec<_>>())
     }

@@ -42,6 +42,8 @@ pub(super) struct Watcher {
     revocations: Vec<Vec<u8>>,
     /// The revision that wrote the latest, or zero if the map has none.
     revoked_at: i64,
+    /// The revision up to which the news for everyone has been returned.
+    reported_at: i64,
     /// The revision last reported of each volume. News on one key can overtake that on the other.
     latest: BTreeMap<VolumeId, i64>,
     /// Whether a new era has begun, or forged news has come, which may come with a forged entry.
@@ -146,6 +148,7 @@ impl Watcher {
             subscription,
             revocations: vec![revocations],
             revoked_at,
+            reported_at: listed_at,
             map: map.clone(),
             era,
             listed_at,
@@ -223,7 +226,12 @@ impl Watch for Watcher {
                 }
                 let puts = others.into_iter().filter(|e| e.event_type() == EventType::Put);
                 let puts = puts.filter_map(etcd_client::Event::kv);
-                Ok(puts.map(|put| self.take_in(put)).collect::<Result<Vec<_>, _>>()?.concat())
+                let entries = puts.map(|put| self.take_in(put)).collect::<Result<Vec<_>, _>>();
+                // The bookmarks have passed the entries before the one that has failed.
+                self.must_list_again |= entries.is_err();
+                let entries = entries?.concat();
+                self.reported_at = self.bookmarks[0].revision;
+                Ok(entries)
             }
         }
     }
@@ -234,6 +242,10 @@ impl Watch for Watcher {
 
     fn guard_swaps(&self) {
         *self.map.revocations_known.lock().expect("copying does not panic") = Some(self.revoked_at);
+    }
+
+    fn guard_swaps_by_tenures(&self) {
+        *self.map.tenures_known.lock().expect("copying does not panic") = Some(self.reported_at);
     }
 
     fn is_listing(&self) -> bool {

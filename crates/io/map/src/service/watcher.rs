@@ -18,12 +18,18 @@ use crate::{Entry, Error, Watch};
 
 /// How soon the watcher notices that the service was dropped, or must now watch all volumes.
 const WATCH_SLICE: Duration = Duration::from_millis(250);
+/// How soon a node repeats a write of its own entry.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 impl Shared {
     pub(super) fn follow(&self) {
         let mut watch = None;
         while !self.lock().stopped {
             let Err(error) = self.relay_news(&mut watch) else { continue };
+            if matches!(error, Error::Superseded) {
+                self.is_superseded.store(true, Relaxed);
+                return (self.wake)();
+            }
             if !self.is_down.swap(true, Relaxed) {
                 warn!("{error}; reads and fsyncs go on, but takeovers and moves wait for the map");
             }
@@ -43,6 +49,7 @@ impl Shared {
             Some(resumed) => resumed,
             None => last.insert(self.list((!watches_all).then_some(self.node))?),
         };
+        self.keep_tenure(watch.as_ref())?;
         self.withdraw_give_up();
         self.lock().open = true;
         self.submitted.notify_all();
@@ -53,6 +60,7 @@ impl Shared {
             let news = watch.next(WATCH_SLICE);
             self.take_revocations(watch.as_mut());
             self.relay(news?);
+            self.keep_tenure(watch.as_ref())?;
             self.withdraw_give_up();
             self.reread_members();
             // The watch is kept if this fails. A node whose user has just been deleted could start
@@ -75,9 +83,24 @@ impl Shared {
         }
     }
 
+    /// The peers ignore this server's copies until they have heard of its tenure (R13).
+    fn keep_tenure(&self, watch: &dyn Watch) -> Result<(), Error> {
+        let wanted = self.known.check_tenure(self.node)?;
+        watch.guard_swaps_by_tenures();
+        let is_due = self.lock().rewrite_tenure_at.is_none_or(|at| at <= Instant::now());
+        if let Some(own) = wanted.filter(|_| is_due) {
+            if let Err(error) = self.map.set_member(&own) {
+                warn!(
+                    "the map does not name this server yet, so its copies may have to wait: {error}"
+                );
+            }
+            self.lock().rewrite_tenure_at = Some(Instant::now() + RETRY_AFTER);
+        }
+        Ok(())
+    }
+
     /// The peers of a given-up node refuse its copies until it has done this, so that every later recovery waits for it (R13).
     fn withdraw_give_up(&self) {
-        const RETRY_AFTER: Duration = Duration::from_secs(1);
         if self.lock().withdraw_at.take_if(|at| *at <= Instant::now()).is_none() {
             return;
         }

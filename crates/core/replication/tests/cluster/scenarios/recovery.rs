@@ -554,6 +554,20 @@ fn a_given_up_copy_confirms_nothing_if_either_side_knows_of_that() {
 }
 
 #[test]
+fn a_copy_on_another_server_than_the_map_names_confirms_nothing() {
+    let mut world = running();
+    world.crash(C);
+    let server = world.node(B).incarnation.server();
+    world.act(A, |core, _| core.set_server(B, server.next()));
+    world.run(ms(100));
+    let committed = status(&world, A).committed;
+    world.run(ms(10_000));
+    assert_eq!(status(&world, A).committed, committed);
+    world.act(A, |core, _| core.set_server(B, server));
+    expect_primary(&mut world, &[A, B], ms(2000));
+}
+
+#[test]
 fn a_former_member_that_has_nothing_of_an_accepted_loss_frees_its_copy() {
     let mut world = super::running_at(emberfs_types::Version::V2);
     world.crash(C);

@@ -1,0 +1,43 @@
+# TC1d. A peer that heard only the replaced server counted it
+
+Found by the independent test of the core at 447e5fa2, as the rest of [TC1](tc1-replaced-server-boots-again.md).
+
+## How it showed
+
+A new server had node 2's files and address. The old one booted, and reached only node 1 and etcd. The network then split between those two and the rest. Both sides had a quorum, and 18 of 18 confirmed messages were lost.
+
+## Cause
+
+Nothing that the peers share said which of the two was node 2.
+
+## Fix
+
+We had tried to tell which server is the right one, and that cannot be done: the old one looks like a first disk that is back after a repair. But it does not matter. Either is a node that starts with an old disk (R13),
+so it is enough that the peers agree on one.
+
+- A node's entry in the map has a *tenure*: a generation, and a server's id. The id is a hash of the machine's id and of the inode and birth time of `data_dir`. It is the top 24 bits of each incarnation, so no message changes.
+- A peer takes replication's messages only from the server that the map names.
+- A daemon that finds another server named takes the node over, once, and only if none of its copies counts from the start. It then has to catch up with the current primary, which has dropped the other server by then.
+- A node that finds a later tenure than its own stops.
+- A claim fails unless its node has heard of every takeover, so no later primary counts the displaced server.
+
+The generation is at least the date, and is merged apart from the entry's version. So neither a restore of etcd nor an operator's change brings an old one back.
+
+| option | why not |
+| --- | --- |
+| A tenure for each boot | Every reboot would need a write to etcd, be sent to every node, and wait for the primary's watch. It would also cover a clone of a whole disk with its machine id, which this does not. |
+| The generation in the greeting | A daemon would need etcd before its first connection, and the frozen hello has no room. |
+
+## Cost
+
+One write to the map for each node at `finalize`, and one for each new server or disk. Its copies wait while etcd refuses that write, or while their primary is cut off from etcd.
+Two servers that a service manager keeps restarting, and that cannot reach each other, stop each other in turn until one is turned off.
+
+## What remains
+
+Nothing is named before `finalize`, since a node may be rolled back until then. A clone of a whole machine, block for block and with the same `/etc/machine-id`, has the same id. Both have only the defences of TC1 (TC1g).
+
+## Test
+
+Case TC1d, which now makes the partition and counts the messages. It lost 18 of 18 at 20302243. Also `a_copy_on_another_server_than_the_map_names_confirms_nothing` in replication,
+`a_claim_fails_until_the_watch_has_passed_on_the_latest_tenure` and the tests of `tenancy.rs` in the map. The simulator has no second server.
