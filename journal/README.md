@@ -515,6 +515,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [PR4. `SEEK_HOLE` missed a hole, and an overwrite gave `EDQUOT`](bugs/pr4-seek-misses-a-hole.md)
 - [TC3. Data that was cut out of a sparse file still counted against the quota](bugs/tc3-removed-data-still-counts.md)
 - [TC7. After `accept-loss`, a writer went on past its lost write](bugs/tc7-writer-outlives-an-accepted-loss.md)
+- [TC7c. An accepted loss dropped out of the list of losses](bugs/tc7c-accepted-loss-leaves-the-list.md)
 - [PR1 and SH8a. A deadlock among over 64 owners was never reported](bugs/pr1-deadlock-among-many-owners.md)
 - [PR8 and SH8b. A waiter for a file's 1,025th lock waited for ever](bugs/pr8-waiter-beyond-the-limit.md)
 - [SE2. A user's inotify watch made the node change root's local files](bugs/se2-echo-leaves-the-mount.md)

@@ -102,8 +102,11 @@ impl LossList {
     fn add(&mut self, loss: Loss) {
         self.0.push(loss);
         if self.0.len() > LOSSES_MAX {
-            self.0.remove(0);
-            (self.0[0].node, self.0[0].files) = (None, None);
+            // Only another accepted loss can stand for one, since the others fence nobody.
+            let oldest = usize::from(self.0[0].is_accepted() && !self.0[1].is_accepted());
+            self.0.remove(oldest);
+            let next = &mut self.0[oldest];
+            (next.node, next.files) = (next.is_accepted().then_some(OPERATOR), None);
         }
     }
 }
@@ -150,5 +153,24 @@ fn a_bounded_list_hides_no_loss_from_a_node_however_far_behind_it_is() {
             assert!(!news.is_empty(), "seed {seed}");
             assert!(files.iter().all(|&it| news.iter().any(|loss| loss.names(it))), "seed {seed}");
         }
+    }
+}
+
+#[test]
+fn an_accepted_loss_fences_exactly_the_nodes_that_have_missed_it_however_many_losses_follow() {
+    let (mut list, mut known) = (LossList::default(), Vec::new());
+    for epoch in 1..300 {
+        known.push(list.last());
+        if [3, 4, 100].contains(&epoch) {
+            list.add_accepted(Epoch(epoch));
+        } else {
+            list.add_takeover(Epoch(epoch), None);
+        }
+        let last_accepted = [100, 4, 3].into_iter().find(|&it| it <= epoch).unwrap_or(0);
+        for &known in &known {
+            let is_fenced = list.after(known).unknown_to(NodeId(1), known).any(Loss::is_accepted);
+            assert_eq!(is_fenced, known.epoch.0 < last_accepted, "{known:?} in epoch {epoch}");
+        }
+        assert!(list.0.len() <= LOSSES_MAX);
     }
 }
