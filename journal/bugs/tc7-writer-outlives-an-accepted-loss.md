@@ -23,7 +23,10 @@ The cases TC7a and TC7b, which fail on 447e5fa2.
 
 Descriptors that lost nothing fail too, since nobody knows which those are.
 
-## What remains
+## Before `finalize`
 
 A cluster at version 2 has no such list. The independent test of the fix also showed the bug beside a primary or a writer's node of 0.4 (UF3), whose code cannot be changed.
-Both are TC7r. Refusing `accept-loss` beside such nodes would narrow it, and would make an operator upgrade in the middle of an outage. That has not been tried.
+So `accept-loss` now refuses at version 2, and at version 3 unless every node answers and runs this release. The operator must then finish the upgrade in the middle of an outage, and `finalize --without` gets past dead nodes.
+Case TC7d shows it at version 2, and TC7e and TC7f beside a node of 0.4. All three fail at 20302243.
+
+The command of 0.4 does not refuse (TC7r), and no fix is possible for that. The command, the daemon that it asks, the next primary and the writer's node can then all be of 0.4, so none of this release's code runs.
