@@ -21,9 +21,12 @@ We did not put the causal clock back. It never covered a primary that has heard 
 On virtual machines at version 2, a process that holds a lock in one volume cannot change another. [BC1](bc1-guests-refuse-bystanders.md) showed that the cost was wider.
 `doctor` warns of it at the reload. Upgrades from version 3, and nodes that trust their clocks, pay nothing.
 
-## What remains
+## Reads (C5r)
 
-A read still goes by the deadline (C5r). It is wrong only if the reader's clock stopped too. Every lookup is such a read, so refusing them would fail each path that a lock holder walks through the root volume.
+A read still went by the deadline. It was wrong only if the reader's clock stopped too. Every lookup is such a read, so refusing them would fail each path that a lock holder walks through the root volume.
+But a read changes nothing, so it can be checked afterwards. A guest now holds the reply until each of the caller's lock sessions has had a renewal answered that was sent after the reply came.
+That costs each such read one more round trip, only on guests at version 2. `at_version_2_a_late_read_ends_with_its_lock…` is the former expected failure.
+That test had been wrong: its reader's two shards were not one node, so the read had no guard at all. The corrected one fails without the fix.
 
 ## Test
 

@@ -59,6 +59,8 @@ struct Table {
     /// At version 2: when the last answered renewal of each session was sent, and the latest deadline that
     /// rests on it. An earlier daemon's deadlines may rest on any.
     renewed: BTreeMap<VolumeId, Instant>,
+    /// At version 2: the volumes that have a read which waits for the next such renewal.
+    awaited_by: BTreeMap<VolumeId, BTreeSet<VolumeId>>,
     promised: BTreeMap<VolumeId, Instant>,
     promised_earlier: Instant,
     /// Under `confirm_within`: until when this node relies on being each volume's primary.
@@ -345,11 +347,12 @@ impl LockHolders {
         }
     }
 
-    /// Notes that a renewal which was `sent` at this time has been answered.
-    pub fn note_renewal(&self, volume: VolumeId, sent: Instant) {
+    /// Notes that a renewal which was `sent` at this time has been answered. Returns the volumes that wait for that.
+    pub fn note_renewal(&self, volume: VolumeId, sent: Instant) -> BTreeSet<VolumeId> {
         let mut table = self.lock();
         let renewed = table.renewed.entry(volume).or_default();
         *renewed = sent.max(*renewed);
+        table.awaited_by.remove(&volume).unwrap_or_default()
     }
 
     /// A number that no earlier lock exceeds.

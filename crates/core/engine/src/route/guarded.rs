@@ -15,7 +15,7 @@ use super::barriers::is_change;
 use super::calls::is_read;
 use super::{Pending, Route, Sent};
 use crate::fencing::{Guard, TagRequests, Writers};
-use crate::message::{Attempt, CallRequest, Deadline, InSession};
+use crate::message::{Attempt, CallReply, CallRequest, Deadline, InSession};
 use crate::tags::{LockedFiles, Reliance, Tag};
 use crate::{Output, Shared};
 
@@ -44,6 +44,8 @@ pub(super) struct Guarded {
     guard: Guard,
     reliance: Reliance,
     reading: Option<ClockReading>,
+    /// See [`Route::hold_read`]. It is kept with the time of its arrival.
+    held: Option<(Instant, Box<CallReply>)>,
 }
 
 impl Guarded {
@@ -107,7 +109,7 @@ impl Route {
                 return Err(NotYet);
             }
             let reliance = Reliance::Local(guard.clone().into());
-            return Ok(Some(Guarded { guard, reliance, reading: None }));
+            return Ok(Some(Guarded { guard, reliance, reading: None, held: None }));
         }
         let suspected = shared.lock_holders.suspected(&guard);
         let may_be_refused =
@@ -133,12 +135,18 @@ impl Route {
             }
         }
         if shared.version < Version::V3 {
-            let mut guarded = Guarded { guard, reliance: Reliance::None, reading: None };
+            let mut guarded =
+                Guarded { guard, reliance: Reliance::None, reading: None, held: None };
             self.set_deadline(&mut guarded, writers, shared);
             return Ok(Some(guarded));
         }
         match shared.lock_holders.tags(&guard, self.volume, wait.last_lock.unwrap_or_default()) {
-            Ok(tags) => Ok(Some(Guarded { guard, reliance: Reliance::Tags(tags), reading: None })),
+            Ok(tags) => Ok(Some(Guarded {
+                guard,
+                reliance: Reliance::Tags(tags),
+                reading: None,
+                held: None,
+            })),
             Err(missing) => {
                 if shared.now >= wait.ask_at {
                     wait.ask_at = shared.now + ASK_INTERVAL;
@@ -216,6 +224,50 @@ impl Route {
         self.tell(request, shared);
     }
 
+    /// At version 2, a guest's read has only a deadline, and its primary's clock may have stopped too. So the reply
+    /// is held until the locks' sessions have been renewed since it came. Returns any other reply.
+    pub(super) fn hold_read(
+        &mut self,
+        mut reply: CallReply,
+        shared: &mut Shared,
+    ) -> Option<CallReply> {
+        let read = self.sent.get_mut(&reply.request_id).filter(|it| is_read(&it.pending.call.op));
+        let has_deadline = |it: &&mut Guarded| matches!(it.reliance, Reliance::Until(_));
+        let guarded = read.and_then(|it| it.guard.as_mut()).filter(has_deadline);
+        let Some(guarded) = guarded.filter(|_| !shared.config.trusts_clock) else {
+            return Some(reply);
+        };
+        let grants = std::mem::take(&mut reply.grants);
+        let (since, _) = guarded.held.get_or_insert((shared.now, reply.into()));
+        let stale = shared.lock_holders.await_renewals(&guarded.guard, *since, self.volume);
+        shared.outputs.extend(stale.into_iter().map(Output::Wake));
+        self.take_grants(grants, None, shared);
+        None
+    }
+
+    /// Takes the held replies whose locks have outlasted them, and repeats the reads that cannot show that.
+    pub(super) fn release_reads<L: RecoveryTable>(
+        &mut self,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let is_held = |sent: &Sent| sent.guard.as_ref().is_some_and(|it| it.held.is_some());
+        let held: Vec<_> = self.sent.iter().filter(|it| is_held(it.1)).map(|it| *it.0).collect();
+        for id in held {
+            let Some(sent) = self.sent.get_mut(&id) else { continue };
+            let Some(Guarded { guard, held: Some((since, _)), .. }) = &sent.guard else { continue };
+            let has_ended = shared.lock_holders.held_until(guard) == Instant::default();
+            if shared.version >= Version::V3 || has_ended || shared.lock_holders.has_lost(guard) {
+                let sent = self.sent.remove(&id).expect("it was just found");
+                self.handle_revoked(sent, writers, shared);
+            } else if shared.lock_holders.await_renewals(guard, *since, self.volume).is_empty()
+                && let Some((_, reply)) = sent.guard.take().and_then(|it| it.held)
+            {
+                self.handle_reply(*reply, writers, shared);
+            }
+        }
+    }
+
     /// Takes the primary's refusal of a guarded call. Its lock may be lost, or only its tag may be old.
     pub(super) fn handle_revoked<L: RecoveryTable>(
         &mut self,
@@ -262,6 +314,7 @@ impl Route {
     pub fn wake<L: RecoveryTable>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
         if shared.version < Version::V3 {
             self.renew_now(shared);
+            self.release_reads(writers, shared);
         }
         self.ask_about_tags(shared);
         self.send_queued(writers, shared);

@@ -522,11 +522,10 @@ fn at_version_2_a_slow_inspection_does_not_get_a_strangers_change_refused() {
     assert_eq!(pair.data.answer(change), None, "it has not waited for the inspection");
 }
 
-/// C5r. The read's deadline is on the clock of its primary, and its reply is checked by that of its own node.
 #[test]
-#[should_panic(expected = "the next holder's write has been read under the lock")]
-fn known_bug_a_late_read_outlasts_its_lock_until_the_cluster_is_finalized() {
-    let mut pair = unfinalized_guests(Rig::of_guests(), &[]);
+fn at_version_2_a_late_read_ends_with_its_lock_although_all_clocks_stop() {
+    let mut pair = unfinalized_guests(Rig::of_guests(), &[D]);
+    pair.call(pair.writer, READ).unwrap();
     let next = pair.data.open(B, pair.writer.file);
     pair.data.delay(|from, _, message| from == D && message.contains("Call"));
     let read = pair.data.begin(pair.writer, READ);
@@ -537,8 +536,9 @@ fn known_bug_a_late_read_outlasts_its_lock_until_the_cluster_is_finalized() {
     pair.data.paused = vec![D];
     pair.data.begin(next, write("next"));
     pair.run(MOMENT);
-    pair.data.paused.clear();
     pair.data.heal();
+    pair.run(MOMENT);
+    (pair.locks.paused, pair.data.paused) = Default::default();
     let is_new = matches!(pair.finish(read), Ok(Reply::Data(data)) if !data.is_empty());
     assert!(!is_new, "the next holder's write has been read under the lock");
 }

@@ -185,6 +185,24 @@ impl LockHolders {
         locked.filter(|&it| it != volume).map(until).min().unwrap_or(Instant::NEVER)
     }
 
+    /// At version 2: the guard's volumes whose sessions have had no renewal answered that was sent after some time.
+    /// Their next renewals wake the `waiting` volume.
+    pub fn await_renewals(
+        &self,
+        guard: &Guard,
+        after: Instant,
+        waiting: VolumeId,
+    ) -> Vec<VolumeId> {
+        let mut table = self.lock();
+        let volumes = guard.sessions.iter().map(|it| it.0);
+        let stale: Vec<_> =
+            volumes.filter(|it| table.renewed.get(it).copied() <= Some(after)).collect();
+        for &volume in &stale {
+            table.awaited_by.entry(volume).or_default().insert(waiting);
+        }
+        stale
+    }
+
     /// Whether the guard's process has lost a lock since the guard was made.
     pub fn has_lost(&self, guard: &Guard) -> bool {
         self.read().has_lost(guard)
