@@ -14,10 +14,21 @@ A node writes back what it has kept and etcd seems to have lost. Those files had
 
 The list of nodes, the watermark and each removal have a checksum. It is written as white space after the JSON, so the files stay readable after a rollback, and need no new format.
 
+A list of nodes that an earlier release has written has no checksum (RC3d). It is now used only if the map has been restored or lost since that node last checked in, which is when it is needed.
+Otherwise the first listing replaces it. So it takes a flipped bit and a restore together to do harm.
+
+## What remains
+
+A watermark without a checksum is still believed (RC3e). One whose revision has risen is byte for byte what a real restore leaves, so a node that ignored it would miss such restores. A false alarm only makes volumes wait for `confirm-map`.
+The node's first listing under this release replaces the file.
+
+Old removals are believed too. By reading, a changed one matches no volume in use, since the number, the path and the nonce must all agree. The exception is an order for a volume that the map lacked, which may name only a number.
+The copies correct such a removal (R21).
+
 ## Cost
 
-None. What an earlier release has written stays unchecked until it is written again.
+None.
 
 ## Test
 
-The cases RC3a to RC3c, and `no_flipped_bit_changes_a_value`.
+The cases RC3a to RC3d, and `no_flipped_bit_changes_a_value`. Case RC3e is an expected failure.

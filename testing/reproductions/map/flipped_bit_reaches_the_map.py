@@ -5,6 +5,7 @@ member:    in `nodes.json`, node 2's number becomes 6.
 unchecked: the same, in a file without a checksum, as release 0.4 writes it.
 forgotten: in `nodes.json`, the number of node 5, which has been retired, becomes 1.
 watermark: in `map-watermark.json`, the era 0 becomes 1. All three nodes were down, as after a power cut.
+revision:  in that file, without a checksum, the revision gets a false digit.
 
 Right: the damage stays on that disk. The map's nodes are as before, and the cluster becomes healthy by itself.
 Control: the file is emptied instead.
@@ -22,6 +23,7 @@ FLIPS = {
     "unchecked": ("nodes.json", '"node":2', '"node":6', [3]),
     "forgotten": ("nodes.json", '"node":5', '"node":1', [3]),
     "watermark": ("map-watermark.json", '"era":0', '"era":1', [3, 1, 2]),
+    "revision": ("map-watermark.json", '"revision":', '"revision":9', [3, 1, 2]),
 }
 
 
@@ -41,7 +43,7 @@ def case():
     before = members()
     c.kill(*nodes)
     path = Path("data3", name)
-    text = path.read_text().rstrip() if VARIANT == "unchecked" else path.read_text()
+    text = path.read_text().rstrip() if VARIANT in ("unchecked", "revision") else path.read_text()
     need(text.count(old) == 1, f"unexpected contents: {text}")
     path.write_text("" if CONTROL else text.replace(old, new))
     c.start(*nodes)

@@ -14,10 +14,15 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> serde_json::Result<T> {
     let (text, found) = bytes.split_at(bytes.trim_ascii_end().len());
-    if !matches!(found, b"" | b"\n") && !checksum(text).starts_with(found) {
+    if has_checksum(bytes) && !checksum(text).starts_with(found) {
         return Err(Error::custom("its checksum is wrong"));
     }
     serde_json::from_slice(text)
+}
+
+/// Whether the text is followed by a checksum, right or wrong.
+pub fn has_checksum(bytes: &[u8]) -> bool {
+    !matches!(&bytes[bytes.trim_ascii_end().len()..], b"" | b"\n")
 }
 
 fn checksum(text: &[u8]) -> [u8; 32] {

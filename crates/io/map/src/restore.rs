@@ -25,6 +25,8 @@ use crate::{Entry, Error, Map, Swap, Tenancy, checked_json};
 pub struct KnownEntries {
     placements: Mutex<BTreeMap<VolumeId, Placement>>,
     members: Mutex<BTreeMap<NodeId, Member>>,
+    /// The members of a file without a checksum, until the first listing.
+    unchecked_members: Mutex<Vec<Member>>,
     /// Where the members are kept. The placements are in the journal.
     file: Option<KeptFile>,
     watermark_file: Option<PathBuf>,
@@ -50,7 +52,11 @@ impl KnownEntries {
             warn!(file = %file.display(), "the other nodes are known only from the map: {error}");
             Vec::new()
         });
+        let is_checked = fs::read(&file).is_ok_and(|it| checked_json::has_checksum(&it));
+        let (members, unchecked) =
+            if is_checked { (members, Vec::new()) } else { (Vec::new(), members) };
         Self {
+            unchecked_members: Mutex::new(unchecked),
             placements: Mutex::new(held.into_iter().map(|it| (it.volume, it)).collect()),
             members: Mutex::new(members.into_iter().map(|it| (it.node, it)).collect()),
             removals: Removals::open(file.with_file_name("removed.jsonl")),
@@ -99,6 +105,17 @@ impl KnownEntries {
             let all: Vec<_> = members.values().collect();
             file.set(checked_json::encode(&all));
         }
+    }
+
+    /// Takes in the members of a file without a checksum, but only if the map has been restored or lost since
+    /// this node checked in. Otherwise whatever the map lacks of them is damage.
+    pub(crate) fn settle_unchecked(&self, map: &dyn Map, node: NodeId) -> Result<(), Error> {
+        let mut unchecked = lock(&self.unchecked_members);
+        if !unchecked.is_empty() && !map.unheard(&[node])?.is_empty() {
+            self.keep_members(&mut unchecked);
+        }
+        unchecked.clear();
+        Ok(())
     }
 
     /// Everything, since a listing has yet to begin.

@@ -120,7 +120,9 @@ impl Shared {
 
     /// Starts a watch, and passes on its listing. That comes in pages, and is never whole in memory.
     fn list(&self, node: Option<NodeId>) -> Result<Box<dyn Watch>, Error> {
-        let (mut watch, mut gaps) = (self.map.watch(node)?, self.known.gaps());
+        let mut watch = self.map.watch(node)?;
+        self.known.settle_unchecked(&*self.map, self.node)?;
+        let mut gaps = self.known.gaps();
         loop {
             let mut page = watch.next(WATCH_SLICE)?;
             self.take_revocations(watch.as_mut());
