@@ -556,6 +556,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [TT7. A restore that failed at its end dropped its warnings](bugs/tt7-failed-restore-drops-warnings.md)
 - [TC1. A replaced server that booted again counted as the same copy](bugs/tc1-replaced-server-boots-again.md)
 - [TC1d. A peer that heard only the replaced server counted it](bugs/tc1d-map-names-the-server.md)
+- [TC1h. A revocation blocked every claim of a node whose watch could not start](bugs/tc1h-revocation-blocks-claims.md)
 - [UC1. A restore with a node down left a volume half made](bugs/uc1-restore-with-node-down.md)
 - [UT4. A revoked server still completed a quorum](bugs/ut4-revoked-server-votes.md)
 - [TT3 and TT5. `volume create` chose a dead node, and `ok-to-stop` a primary that could not hand over](bugs/tt3-dead-node-at-a-live-address.md)

@@ -471,6 +471,15 @@ impl Map for Etcd {
         Ok(reply.kvs().first().map(|it| it.value().into()).unwrap_or_default())
     }
 
+    fn follow_revocations(&self, pass_on: &dyn Fn(Vec<u8>)) -> Result<(), Error> {
+        let reply = self.get(self.revoked_key().as_bytes(), &GetOptions::new())?;
+        let stored = reply.kvs().first();
+        pass_on(stored.map(|it| it.value().into()).unwrap_or_default());
+        let revision = stored.map_or(0, KeyValue::mod_revision);
+        *self.revocations_known.lock().expect("copying does not panic") = Some(revision);
+        Ok(())
+    }
+
     fn set_revocations(&self, old: Option<&[u8]>, new: &[u8]) -> Result<(), Error> {
         let key = self.revoked_key();
         let reply = self.get(key.as_bytes(), &GetOptions::new())?;

@@ -159,6 +159,11 @@ pub trait Map: Send + Sync {
     /// if none has been stored.
     fn revocations(&self) -> Result<Vec<u8>, Error>;
 
+    /// Reads that list and passes it on, in place of a watch that has failed. See [`Watch::guard_swaps`].
+    fn follow_revocations(&self, pass_on: &dyn Fn(Vec<u8>)) -> Result<(), Error> {
+        self.revocations().map(pass_on)
+    }
+
     /// Stores the list of revoked certificates. If `old` is given, does so only in place of that.
     fn set_revocations(&self, old: Option<&[u8]>, new: &[u8]) -> Result<(), Error>;
 

@@ -236,3 +236,30 @@ fn a_claim_fails_until_the_watch_has_passed_on_the_latest_tenure() {
     assert_eq!(wait_for("the map", || map.members().ok()).unwrap(), [member(2, 2)]);
     assert_eq!(claim_all(&*map, &entries, 2)[&VolumeId(0)], claimed(&entries[0], 2));
 }
+
+#[test]
+fn a_revocation_blocks_no_claim_while_a_damaged_entry_keeps_the_watch_from_starting() {
+    let etcd = EtcdCluster::start(&[]).unwrap();
+    let map = open(&etcd);
+    let entries = create(&*map, (0..1).map(entry));
+    let service = Service::start(open(&etcd), NodeId(1), KnownEntries::default(), || ()).unwrap();
+    wait_for("the listing", || service.has_listed().then_some(())).unwrap();
+    for key in ["/node/0000000009", "/news/all"] {
+        let mut put = std::process::Command::new(emberfs_harness::tool("etcdctl").unwrap());
+        put.args(["--endpoints", &etcd.endpoints()[0], "put", key, "damage"]);
+        wait_for("etcdctl", || put.output().ok().filter(|it| it.status.success())).unwrap();
+    }
+    wait_for("the watch to fail", || service.is_down().then_some(())).unwrap();
+    wait_for("the map", || map.set_revocations(None, b"list").ok()).unwrap();
+    wait_for("the list", || service.try_recv_revocations().filter(|it| it == b"list")).unwrap();
+
+    let (old, new) = (entries[0].clone(), claimed(&entries[0], 1));
+    service.submit(MapRequest::Swap { old: old.clone().into(), new: new.clone().into() });
+    let claim = || {
+        if let Some(MapEvent::Failed(_)) = service.try_recv() {
+            service.submit(MapRequest::Swap { old: old.clone().into(), new: new.clone().into() });
+        }
+        map.read(VolumeId(0)).ok().flatten().filter(|it| *it == new)
+    };
+    wait_for("the claim", claim).unwrap();
+}

@@ -34,7 +34,7 @@ impl Shared {
                 warn!("{error}; reads and fsyncs go on, but takeovers and moves wait for the map");
             }
             // A thief must not be able to hide the list by spoiling the other entries.
-            self.relay_revocations(self.map.revocations());
+            _ = self.map.follow_revocations(&|list| self.relay_revocations([list]));
             thread::sleep(RETRY_PAUSE);
         }
     }
