@@ -28,4 +28,6 @@ About 20 more readings of the map for each such tag, in the first minute of an o
 
 `a_revocation_soon_finds_a_volume_that_has_moved_since_the_first_reading_of_the_map` in the engine. With the same rule, 1156deb3 passes seed 530052125.
 `no_call_fails_after_recovery_in_the_seeds_where_one_did` keeps the five seeds, but they passed before this fix too.
-`known_bug_a_call_waits_while_the_replies_that_a_cut_held_back_are_arriving` shows the cause of 520014785. Seed 520096715 has begun to fail again, and is now the expected failure `known_bug_a_read_succeeds_once_the_former…`. A change of timing can make it pass without a fix. The other two have no such test.
+`known_bug_a_call_waits_while_the_replies_that_a_cut_held_back_are_arriving` shows the cause of 520014785. Seed 520096715 has begun to fail again, and we traced it. The former member returned at 52.5 s, and the read failed at 53.8 s. A former member first asks to be erased after 2 s, is then consulted and imports,
+and is asked for a patch only in the primary's next round of repairs, which come every 4 s. Reads fail at once meanwhile. Shorter waits would only narrow that, since the import takes any time.
+`known_bug_a_former_member_supplies…` in replication shows it without luck. The seed stays in `at_most_a_read_fails…`, which allows that one failure and no other. The other two have no such test.

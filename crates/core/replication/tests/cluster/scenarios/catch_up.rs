@@ -767,6 +767,21 @@ fn an_import_waits_for_ageing_while_space_is_low() {
     expect_identical_copies(&mut world);
 }
 
+/// Y23. It asks to be erased only after 2 s, then imports, and then waits for the primary's next round of repairs.
+#[test]
+#[should_panic(expected = "reads still fail at once")]
+fn known_bug_a_former_member_supplies_the_last_sound_block_within_a_second_of_its_return() {
+    let mut world = with_last_sound_copy_in_a_log(false);
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(10_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+    world.run(ms(10_000));
+    assert!(status(&world, A).unrepairable.is_some());
+    world.start(C);
+    let took =
+        world.run_until(ms(10_000), |world| status(world, A).unrepairable.is_none()).unwrap();
+    assert!(took < ms(1000), "reads still fail at once, for {took:?}");
+}
+
 /// Only one is consulted at a time, and another may have the block.
 #[test]
 fn a_former_member_that_stays_bare_is_consulted_no_longer() {
