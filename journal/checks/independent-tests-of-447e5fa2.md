@@ -75,4 +75,14 @@ Those five tests also judged each edit of an existing test in their group, mostl
 | `a_restart_fences_the_lock_holders_of_each_shard_and_nobody_else` (3c4443da) | As strict for its new set-up. It had demanded a write that the fix of TL3 refuses, and does not yet demand that refusal. |
 | `a_change_that_a_reload_left_unanswered_lands_on_no_later_one` (new) | It makes no later write. |
 
+Five weaker tests have since been given these checks. All passed at once, and none showed a new bug.
+
+| test | now |
+| --- | --- |
+| The lost disk of a new volume | `a_new_volume_outlives_a_lost_disk_however_early…` stops the third copy at each moment of the start, takes writes if it can, and then empties one of the other disks. |
+| Case U8 | No write may be confirmed while node 3 has not run. That was the old trigger's first step. |
+| `recovery.rs` | `a_copy_that_has_missed_the_creation_cannot_stand_in…` has confirmed writes that the other replica lacks. |
+| The journal's `crash.rs` | `a_marker_vouches_for_a_record_only_once…` checks the marker directly again, and demands the loss of exactly one entry. |
+| Three tests of the store's `lagging.rs` | They first demand that the import is withheld, and that this keeps every file. That it needs the operator is BJ3. |
+
 The cases AD2a and AD2b are unedited, but no longer reach the code that keeps a journal.

@@ -507,6 +507,24 @@ fn damage_to_a_flush_just_before_a_crash_is_reported() {
     }
 }
 
+#[test]
+fn a_marker_vouches_for_a_record_only_once_that_is_flushed() {
+    let damage = |log: &Log<SimMedium>| {
+        // Every page that has been written reaches the disk, but the record's is torn.
+        let mut disk = log.medium().clone();
+        disk.damage(RING_START + 500);
+        open(disk, 2).2
+    };
+    let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+    assert!(append(&mut log, 0, 1, 1000));
+    let flush = log.begin_flush().unwrap();
+    assert!(log.begin_flush().is_none(), "a marker must not vouch for what is not flushed");
+    assert_eq!(damage(&log), None);
+    log.complete(&flush).unwrap();
+    settle(&mut log);
+    assert_eq!(damage(&log), Some(Damaged::Entries(1)));
+}
+
 /// S9r.
 #[test]
 #[should_panic(expected = "taken for a crash")]

@@ -521,6 +521,33 @@ fn a_volume_that_has_been_served_outlives_its_primary_however_early_a_replica_wa
     assert!((1..200).contains(&served), "the cuts must span the start: {served}");
 }
 
+/// Its disk is empty, or as it was just before the first election. Either may have had a later life.
+#[test]
+fn a_copy_that_has_missed_the_creation_cannot_stand_in_for_the_primary() {
+    for has_mark in [false, true] {
+        let mut world = World::unstarted(1, Setup::default());
+        world.start(C);
+        world.run(ms(100));
+        assert!(world.has_flushed_mark(C, V));
+        let disk = if has_mark { world.image(C) } else { world.empty_disk() };
+        world.each(World::start);
+        world.run(ms(1000));
+        // Only `A` and the lost disk have the last writes.
+        world.cuts.insert((A, B));
+        world.run(ms(200));
+        assert!(status(&world, A).committed > status(&world, B).last.index);
+        world.crash(A);
+        world.replace_disk(C, disk);
+        world.cuts.clear();
+        world.start(C);
+        assert_eq!(world.run_until(ms(60_000), |world| world.primary(V).is_some()), None);
+        world.start(A);
+        expect_primary(&mut world, &FOUNDERS, LEASE_TERM + ms(1000));
+        world.run(ms(4000));
+        expect_identical_copies(&mut world);
+    }
+}
+
 #[test]
 fn a_new_volume_waits_for_its_third_copy_even_if_that_is_given_up() {
     let mut world = World::unstarted(1, Setup::default());
