@@ -24,7 +24,8 @@ def case():
         # The supervisor needs its disk to start.
         c.cut(1), c.start(1)
         until("a daemon", lambda: c.daemon(1))
-    must("mount --bind data1 data1 && mount -o remount,bind,ro data1")
+    # A mount cannot be made read-only once the starting daemon has opened a file through it.
+    must("mkdir ro && mount --bind data1 ro && mount -o remount,bind,ro ro && mount --bind ro data1")
     if not CONTROL:
         send(c.daemon(1), signal.SIGKILL), c.heal()
         until("node 1 to serve its mount", lambda: c.is_mounted(1) and serves("m1"))
