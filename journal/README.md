@@ -599,6 +599,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [NT3. `erase` destroyed another user's messages in the trash](bugs/nt3-erase-takes-others-trash.md)
 - [NC1. Read errors that passed made a node throw its store away](bugs/nc1-passing-read-errors.md)
 - [NC1r. A sector that failed for a while cost its rows for good](bugs/nc1r-passing-bad-sector.md)
+- [NC1s. A node deleted what its lost rows needed, before they could be read again](bugs/nc1s-contents-of-lost-rows.md)
 - [NC2. A failed XFS took its server's mount down](bugs/nc2-error-taken-for-absence.md)
 - [NC5. A damaged journal needed room for a second one](bugs/nc5-damaged-journal-needs-room.md)
 - [TC4. A node kept the old size of a disk that had been enlarged](bugs/tc4-enlarged-disk-keeps-its-size.md)

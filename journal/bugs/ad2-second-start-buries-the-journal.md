@@ -28,4 +28,4 @@ If one volume has gone on without a newer kept journal while an older one is sti
 
 ## Test
 
-Cases AD2a and AD2b, `a_kept_journal_is_used_only_if_all_later_ones_show_that_the_copy_has_waited` and `a_journal_that_was_kept_but_not_replaced_opens`.
+Case AD2d, in which each start meets one bad sector. Since AD2c, cases AD2a and AD2b keep no journal. Also `a_kept_journal_is_used_only_if_all_later_ones_show_that_the_copy_has_waited` and `a_journal_that_was_kept_but_not_replaced_opens`.

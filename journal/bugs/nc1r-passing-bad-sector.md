@@ -25,9 +25,9 @@ We rejected waiting until a peer has the rows. Three true bad sectors would then
 
 While rows are lost, the bad sector is read again, at first each second, and in the end each hour. Deleted contents can keep their room for a day longer.
 
-## What remains
+## What remained
 
-NC1s. After that day, or on a tight disk, the segments and tables that the rows need may be freed. Sparing them for ever would stop erasures, and fill the disk.
+[NC1s](nc1s-contents-of-lost-rows.md), which is fixed. After that day, or on a tight disk, the segments and tables that the rows need may be freed. Sparing them for ever would stop erasures, and fill the disk.
 Packs are not spared. A block that fails its checksum is not tried again.
 
 ## Test

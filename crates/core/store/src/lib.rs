@@ -59,7 +59,7 @@ pub use medium::{Address, Batch, Fault, Medium, NonBlockingRead, Owner, Rows, Vi
 pub use memory::MemoryMedium;
 pub use patch::{OwnBytes, read_patch};
 pub use reader::Reader;
-pub use reread::Reread;
+pub use reread::{LostContents, Reread};
 pub use scrub::{Difference, Scrub};
 pub use snapshot::{DataRange, VolumeSnapshot};
 pub use sweep::{Move, Step, Sweep};

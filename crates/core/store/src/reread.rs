@@ -13,7 +13,38 @@ use crate::key::{self, Key};
 use crate::lost::{CopyRow, covered_by};
 use crate::patch::Body;
 use crate::ranges::KeyRanges;
-use crate::{Batch, Rows, View};
+use crate::{Batch, Owner, Rows, View};
+
+/// The bytes of files whose extents a store has lost. Only an old index may still say where those lie.
+#[derive(PartialEq, Eq)]
+pub struct LostContents(KeyRanges);
+
+impl LostContents {
+    /// Those of all copies.
+    pub fn read(view: &impl View) -> Result<Self, Damage> {
+        let copies = CopyRow::read_all(view, key::COPIES)?;
+        let (lost, mut extents) =
+            (copies.values().flat_map(|it| it.lost.iter()), KeyRanges::default());
+        extents.extend(lost.filter(|it| key::is_extent(&it.0.start)).map(|it| (it.0.clone(), ())));
+        Ok(Self(extents))
+    }
+
+    /// Whether any copy has some.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether this copy has some.
+    pub fn affects(&self, volume: VolumeId) -> bool {
+        let [.., extents] = key::tables(volume);
+        self.0.overlaps(&extents)
+    }
+
+    /// Whether the blob that was written for this owner may hold some.
+    pub fn overlaps(&self, &Owner { volume, inode, offset, len }: &Owner) -> bool {
+        self.0.overlaps(&key::bytes(volume, inode, &(offset..offset + u64::from(len))))
+    }
+}
 
 /// Some of a copy's lost rows, as an old index has them.
 pub struct Reread {

@@ -83,6 +83,7 @@ impl Cleaner {
             usage.used <= room
                 && *id >= first
                 && !self.postponed.contains_key(id)
+                && !segments.is_spared(*id)
                 && (copied < copied_max || !segments.is_in_snapshot(*id))
         };
         // Cleaning cannot win back what other programs have filled, so that is not counted as disk.

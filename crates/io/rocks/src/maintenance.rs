@@ -72,7 +72,8 @@ pub fn housekeeping(shared: &Shared) -> bool {
 
 /// Tells the space monitor how much cleaning and deleting would give back if space were tight.
 fn count_reclaimable(shared: &Shared) {
-    let closed = shared.disk.closed_segments().into_iter().map(|(_, usage)| usage);
+    let closed = shared.disk.closed_segments().into_iter();
+    let closed = closed.filter(|it| !shared.disk.segments().is_spared(it.0)).map(|it| it.1);
     let worth_cleaning = closed.filter(|usage| usage.garbage() >= usage.len / TIGHT_GARBAGE_SHARE);
     let garbage: u64 = worth_cleaning.map(Usage::garbage).sum();
     let retired = shared.disk.segments().retired();

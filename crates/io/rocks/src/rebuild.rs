@@ -24,8 +24,8 @@ use crate::disk::{INDEX, list_segments, open_error, put_usage};
 use crate::salvage::{self, BATCH_BYTES};
 use crate::segments::{Segments, Usage};
 use crate::{
-    Disk, OpenError, damaged_tables, next_aside, old_indexes, read_errors, spare_manifest,
-    spare_tables, splice, summary, sync_parent,
+    Disk, OpenError, damaged_tables, old_indexes, read_errors, spare_manifest, spare_tables,
+    splice, summary, sync_parent,
 };
 
 /// While this file exists, the index must be rebuilt before it is used. It names the tables that have failed.
@@ -45,7 +45,7 @@ pub fn is_rebuild_requested(dir: &Path) -> bool {
     dir.join(REQUEST).try_exists().unwrap_or_else(|error| crate::is_disk_error(&error))
 }
 
-/// Replaces the index of a closed store. If rows were lost, the old one is kept for the operator.
+/// Replaces the index of a closed store. If rows were lost, the old one is [kept](old_indexes).
 pub fn rebuild(dir: &Path, config: &Config, sizes: Sizes) -> Result<(), OpenError> {
     let index = dir.join(INDEX);
     read_errors::probe(&index)?;
@@ -106,6 +106,7 @@ pub fn tolerant_options(config: &Config, sizes: Sizes) -> io::Result<Options> {
 
 /// Removes the draft of an earlier attempt, and returns its path.
 fn no_draft(dir: &Path) -> io::Result<PathBuf> {
+    keep_replaced_index(dir)?;
     let draft = dir.join(DRAFT);
     if draft.try_exists()? {
         fs::remove_dir_all(&draft)?;
@@ -113,7 +114,7 @@ fn no_draft(dir: &Path) -> io::Result<PathBuf> {
     Ok(draft)
 }
 
-/// Records the draft's gaps, and makes it the index. If the old one is kept, it loses its `shared` files.
+/// Records the draft's gaps, and makes it the index. Both indexes have the `shared` files.
 fn install_draft(
     dir: &Path,
     config: &Config,
@@ -134,26 +135,28 @@ fn install_draft(
     let medium = Tiered::open(disk).map_err(emberfs_store::OpenError::from)?;
     drop(Writer::open(medium)?);
 
+    if !gaps.is_empty() {
+        old_indexes::mark(dir, &index, shared)?;
+    }
     renameat_with(CWD, &draft, CWD, &index, RenameFlags::EXCHANGE).map_err(io::Error::from)?;
     sync_parent(&index)?;
     tracing::warn!(
         gaps = gaps.len(),
         "the index is rebuilt; what lay in its gaps comes from the peers"
     );
-    let aside = (!gaps.is_empty()).then(|| next_aside(dir)).transpose()?;
-    aside.as_ref().map_or_else(|| fs::remove_dir_all(&draft), |it| fs::rename(&draft, it))?;
+    if gaps.is_empty() {
+        fs::remove_dir_all(&draft)?;
+    }
+    keep_replaced_index(dir)?;
     if is_rebuild_requested(dir) {
         fs::remove_file(dir.join(REQUEST))?;
     }
-    let Some(old) = aside else { return Ok(()) };
-    if old_indexes::may_recover(&old, &tolerant_options(config, sizes)?, gaps) {
-        match old_indexes::add(dir, &old, shared) {
-            Ok(()) => return Ok(()),
-            // A full disk must not stop the start.
-            Err(error) => tracing::warn!(%error, "the old index will not be tried again"),
-        }
-    }
-    Ok(shared.iter().try_for_each(|file| fs::remove_file(old.join(file)))?)
+    Ok(())
+}
+
+/// Sets aside an index that has lost rows to a rebuild, and still has the draft's name.
+pub fn keep_replaced_index(dir: &Path) -> io::Result<()> {
+    old_indexes::add_if_marked(dir, &dir.join(DRAFT))
 }
 
 /// Writes the new index. The rows that describe the segments are worked out afresh from the others.

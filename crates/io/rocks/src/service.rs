@@ -100,8 +100,6 @@ pub struct Shared {
     pub medium: Tiered<Disk>,
     pub cold: ColdState,
     pub expiry: Expiry,
-    /// Only one thread uses these, but their pins must outlast the threads that delete segments.
-    old_indexes: Mutex<OldIndexes>,
     pub writer: Mutex<Writer<Tiered<Disk>>>,
     pub space_monitor: Mutex<SpaceMonitor>,
     pub counters: Mutex<Counters>,
@@ -133,6 +131,7 @@ impl Service {
         let mut space_monitor = SpaceMonitor::new(dir, &config)?;
         // Opening needs a little room too.
         space_monitor.refresh();
+        rebuild::keep_replaced_index(dir)?;
         let index = dir.join(INDEX);
         match spare_manifest::restore(&index) {
             Ok(()) => {}
@@ -155,7 +154,7 @@ impl Service {
             Some(opened) => opened?,
         };
         writer.set_change_log_bytes(sizes.change_logs);
-        let old_indexes = OldIndexes::find(dir, &disk, sizes)?;
+        let old_indexes = OldIndexes::find(dir, &disk, &medium, sizes)?;
         disk.tidy()?;
         disk.refresh_spares();
         let (reader, stored) = (writer.reader(), writer.stored());
@@ -171,7 +170,6 @@ impl Service {
             medium,
             cold: ColdState::new(&config),
             expiry: Expiry::open(dir, config.journal.clone()),
-            old_indexes: Mutex::new(old_indexes),
             writer: Mutex::new(writer),
             space_monitor: Mutex::new(space_monitor),
             counters: Mutex::default(),
@@ -191,7 +189,7 @@ impl Service {
         let mut service = Self { shared, queues: None, events, findings, threads: Vec::new() };
         service.cold().start(&config.shelves)?;
         service.spawn_all(config, reader.clone())?;
-        service.spawn("old-indexes", 10, |it| lock(&it.old_indexes).run(it))?;
+        service.spawn("old-indexes", 10, |it| old_indexes.run(it))?;
         Ok((reader, service, stored))
     }
 

@@ -86,6 +86,10 @@ impl Large {
         self.start()
     }
 
+    fn wait_until_whole(&self) {
+        eventually(|| files(&self.disk.path(), "old-indexes", "").is_empty());
+    }
+
     fn start(&self) -> Store {
         start(&self.disk, &self.shelves)
     }
@@ -106,11 +110,6 @@ fn check_splice(choose: fn(&[PathBuf]) -> &PathBuf, at: u64, is_passing: bool) {
 
     let mut store = large.damage(choose(&old), at, is_passing);
     assert!(large.disk.path().join("shared/spliced").exists(), "the whole index was copied");
-    if !is_passing {
-        let [replaced] =
-            files_in(&large.disk.path().join("shared.damaged-1"), ".sst").try_into().unwrap();
-        assert_eq!(replaced.file_name(), choose(&old).file_name());
-    }
     assert_eq!(store.stored[&VOLUME].has_lost_rows, !is_passing);
     for &file in &large.files {
         let (inode, mut bytes) = (store.reader.inode(VOLUME, file), [0; 8]);
@@ -119,6 +118,12 @@ fn check_splice(choose: fn(&[PathBuf]) -> &PathBuf, at: u64, is_passing: bool) {
     }
     assert!(store.repair_from(&mut source, &[]) < 300_000);
     store.check(&large.history);
+    if !is_passing {
+        large.wait_until_whole();
+        let [replaced] =
+            files_in(&large.disk.path().join("shared.damaged-1"), ".sst").try_into().unwrap();
+        assert_eq!(replaced.file_name(), choose(&old).file_name());
+    }
 
     // No older row comes back in a compaction, and no segment is kept for a lost row.
     large.history.grow(&mut SmallRng::seed_from_u64(at), 200);
@@ -173,11 +178,13 @@ fn with_a_table_that_returns(is_spliced: bool, away: Duration) -> (Large, Store)
     drop(store);
     let note = fs::File::open(root.join("shared/old-indexes/shared.damaged-1")).unwrap();
     note.set_modified(std::time::SystemTime::now() - away).unwrap();
+    // The store has looked at its notes once this one has gone.
+    let stale = root.join("shared/old-indexes/shared.damaged-2");
+    fs::write(&stale, "").unwrap();
     let store = large.start();
     assert!(store.stored[&VOLUME].has_lost_rows);
-    let old = root.join("shared.damaged-1");
-    eventually(|| away.is_zero() || files_in(&old, ".sst").iter().all(|it| it.ends_with(name)));
-    fs::rename(root.join(name), old.join(name)).unwrap();
+    eventually(|| !stale.exists());
+    fs::rename(root.join(name), root.join("shared.damaged-1").join(name)).unwrap();
     (large, store)
 }
 
@@ -193,11 +200,131 @@ fn rows_come_back_once_their_table_can_be_read_again() {
 }
 
 #[test]
-#[should_panic(expected = "what the lost rows need has been deleted")]
-fn known_bug_lost_rows_can_come_back_after_two_days() {
-    let (large, _store) = with_a_table_that_returns(true, Duration::from_hours(48));
-    let kept = files_in(&large.disk.path().join("shared.damaged-1"), ".sst");
-    assert!(kept.len() > 1, "what the lost rows need has been deleted");
+fn lost_rows_can_come_back_after_two_days() {
+    let (large, store) = with_a_table_that_returns(true, Duration::from_hours(48));
+    large.wait_until_whole();
+    store.check(&large.history);
+}
+
+/// A file that fills a segment, or a pack. The blocks with its extents have wrong bytes.
+struct Bulky {
+    disk: Mounted,
+    shelves: Vec<Arc<dyn Shelf>>,
+    history: History,
+    /// This one's rows can be read, and it has segments of its own.
+    sound: InodeId,
+    /// The old index's table, and its wrong bytes.
+    fault: (PathBuf, [u64; 2]),
+}
+
+impl Bulky {
+    fn new(shelves: Vec<Arc<dyn Shelf>>) -> Self {
+        let (disk, mut history) = (Mounted::tmpfs(128 * MIB), History::default());
+        let (mut store, root) = (start(&disk, &shelves), disk.path());
+        let sound = history.create(Kind::File);
+        history.append(sound, 10);
+        // These keep the block away from the rows of `sound`, and from the spare copy of the table's end.
+        let pad = |history: &mut History, count| {
+            for _ in 0..count {
+                let file = history.create(Kind::File);
+                history.append(file, 100);
+            }
+        };
+        pad(&mut history, 100);
+        let [before, _, after] = [64, MIB, 64].map(|len| {
+            let file = history.create(Kind::File);
+            history.append(file, len);
+            file
+        });
+        pad(&mut history, 2000);
+        store.digest(&history);
+        if !shelves.is_empty() {
+            store.service.cold().allow_packs();
+            let mut ageing = store.service.cold().order(Order::AgeAll);
+            ageing.wait(Duration::from_secs(90)).unwrap().unwrap();
+        }
+        for _ in 0..16 {
+            history.append(sound, MIB / 2);
+            store.digest(&history);
+        }
+        store.checkpoint();
+        let markers = [before, after].map(|file| {
+            let mut bytes = [0; 64];
+            store.reader.read(VOLUME, file, 0, &mut bytes).unwrap();
+            bytes
+        });
+        drop(store);
+        rocksdb::DB::open_default(root.join("shared/index"))
+            .unwrap()
+            .compact_range(None::<&[u8]>, None::<&[u8]>);
+
+        let [table] = files(&root, "index", ".sst").try_into().unwrap();
+        let rows = fs::read(&table).unwrap();
+        let at = markers.map(|bytes| rows.windows(64).position(|it| it == bytes).unwrap() as u64);
+        for at in at {
+            flip(&table, at);
+        }
+        request_rebuild(&root.join("shared")).unwrap();
+        let fault = (root.join("shared.damaged-1").join(table.file_name().unwrap()), at);
+        Self { disk, shelves, history, sound, fault }
+    }
+
+    fn start(&self) -> Store {
+        let store = start(&self.disk, &self.shelves);
+        assert!(store.stored[&VOLUME].has_lost_rows);
+        store
+    }
+
+    /// Waits until the store has freed what it can.
+    fn remove_sound_file(&mut self, store: &mut Store) {
+        let segments = || files(&self.disk.path(), "segments", "").len();
+        let before = segments();
+        self.history.remove(self.sound);
+        store.digest(&self.history);
+        eventually(|| segments() <= before - 6);
+    }
+
+    fn check_that_the_rows_come_back(&self, store: &Store) {
+        self.fault.1.iter().for_each(|&at| flip(&self.fault.0, at));
+        eventually(|| files(&self.disk.path(), "old-indexes", "").is_empty());
+        store.check(&self.history);
+    }
+}
+
+#[test]
+fn a_disk_that_is_short_of_room_frees_all_but_the_contents_of_lost_rows() {
+    let mut bulky = Bulky::new(Vec::new());
+    let mut store = bulky.start();
+    let other = bulky.disk.path().join("other");
+    fs::write(&other, vec![0; store.service.space().available as usize]).unwrap();
+    bulky.remove_sound_file(&mut store);
+    fs::remove_file(other).unwrap();
+    bulky.check_that_the_rows_come_back(&store);
+}
+
+#[test]
+fn a_pack_that_only_lost_rows_name_is_kept_until_they_come_back() {
+    let slow = Arc::new(MemoryShelf::new(ShelfId(1)));
+    let mut bulky = Bulky::new(vec![slow.clone()]);
+    let mut store = bulky.start();
+    bulky.remove_sound_file(&mut store);
+    let cold = store.service.cold();
+    cold.allow_packs();
+    assert!(cold.packs().iter().all(|pack| pack.live == 0));
+    eventually(|| cold.dying_packs().is_empty());
+    cold.order(Order::RemoveStrays(ShelfId(1))).wait(Duration::from_secs(90)).unwrap().unwrap();
+    assert!(!slow.list().unwrap().is_empty(), "the pack has been deleted");
+    bulky.check_that_the_rows_come_back(&store);
+    eventually(|| slow.list().unwrap().is_empty());
+}
+
+#[test]
+fn deleting_the_old_index_frees_the_contents_of_lost_rows() {
+    let mut bulky = Bulky::new(Vec::new());
+    let mut store = bulky.start();
+    bulky.remove_sound_file(&mut store);
+    fs::remove_dir_all(bulky.disk.path().join("shared.damaged-1")).unwrap();
+    eventually(|| files(&bulky.disk.path(), "segments", "").is_empty());
 }
 
 #[test]
@@ -263,6 +390,7 @@ fn a_half_spliced_index_never_serves() {
     fs::write(request, table.file_name().unwrap().as_encoded_bytes()).unwrap();
     let mut store = large.start();
     assert!(store.stored[&VOLUME].has_lost_rows && !draft.exists());
+    assert!(large.disk.path().join("shared.damaged-1").exists(), "the old index has been deleted");
     assert!(store.repair_from(&mut source, &[]) < 300_000);
     store.check(&large.history);
 }

@@ -29,6 +29,8 @@ struct Table {
     by_disk: BTreeMap<ShelfId, BTreeSet<PackId>>,
     /// The packs whose disks have said that they have no such file, or only a part of it.
     missing: BTreeSet<PackId>,
+    /// The packs that lost rows may name. They stay even if they are dead.
+    spared: BTreeSet<PackId>,
 }
 
 struct Entry {
@@ -223,6 +225,18 @@ impl Packs {
         }
     }
 
+    /// Keeps these packs from being deleted, instead of those of the last call.
+    pub fn spare(&self, packs: BTreeSet<PackId>) {
+        self.table().spared = packs;
+    }
+
+    /// Reads a pack that has no row, from the first disk that has it.
+    pub fn read_stray(&self, pack: PackName, offset: u64, into: &mut [u8]) -> bool {
+        let mut read =
+            |disk: &Arc<dyn Shelf>| read_parts(&**disk, pack, offset, into, Priority::Background);
+        self.shelves().iter().any(|disk| disk.is_available() && read(disk).is_ok())
+    }
+
     pub(super) fn set_given_up(&self, packs: BTreeSet<PackId>) {
         self.table().given_up = packs;
     }
@@ -240,10 +254,7 @@ impl Packs {
     ) -> Result<(), ShelfError> {
         let pack = self.get(id).ok_or(ShelfError::Missing)?;
         let (disk, read_ahead) = self.attached(pack.shelf)?;
-        let read = |offset: u64, into: &mut [u8]| {
-            let mut parts = (offset..).step_by(TRANSFER_MAX).zip(into.chunks_mut(TRANSFER_MAX));
-            parts.try_for_each(|(offset, part)| disk.read(pack.name, offset, part, priority))
-        };
+        let read = |offset, into: &mut [u8]| read_parts(&*disk, pack.name, offset, into, priority);
         let done = match priority {
             Priority::Client => read_ahead.read(&pack, offset, into, read),
             Priority::Background => read(offset, into),
@@ -322,7 +333,8 @@ impl Packs {
         let table = self.table();
         let oldest = table.snapshots.first().copied().unwrap_or(u64::MAX);
         let is_unpinned = |entry: &&Entry| entry.retired.is_some_and(|serial| serial <= oldest);
-        table.on(disk).filter(is_unpinned).map(|entry| entry.pack.name).collect()
+        let unpinned = table.on(disk).filter(is_unpinned).map(|entry| entry.pack.name);
+        unpinned.filter(|name| !table.spared.contains(&name.id)).collect()
     }
 
     fn attached(&self, id: ShelfId) -> Result<(Arc<dyn Shelf>, Arc<ReadAhead>), ShelfError> {
@@ -334,4 +346,15 @@ impl Packs {
     fn table(&self) -> MutexGuard<'_, Table> {
         self.0.lock().expect("nothing panics while it holds the table")
     }
+}
+
+fn read_parts(
+    disk: &dyn Shelf,
+    pack: PackName,
+    offset: u64,
+    into: &mut [u8],
+    priority: Priority,
+) -> Result<(), ShelfError> {
+    let mut parts = (offset..).step_by(TRANSFER_MAX).zip(into.chunks_mut(TRANSFER_MAX));
+    parts.try_for_each(|(offset, part)| disk.read(pack, offset, part, priority))
 }

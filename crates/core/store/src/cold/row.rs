@@ -37,6 +37,11 @@ impl Pack {
         Self { name, shelf, bin: 0, written, len: 0, live: 0, hash: None, is_held: false }
     }
 
+    /// Reads one row.
+    pub fn read(view: &impl View, id: PackId) -> Result<Option<Self>, Damage> {
+        view.get(&key::pack(id), |value| key::decode(value))?.transpose()
+    }
+
     pub(crate) fn read_all(view: &impl View) -> Result<BTreeMap<PackId, Self>, Damage> {
         let (mut rows, mut packs) = (view.scan(key::PACKS), BTreeMap::new());
         while let Some((_, value)) = rows.next()? {

@@ -18,6 +18,7 @@ use emberfs_types::{StoreEvent, Timestamp, VolumeId};
 use super::{OrderError, Outcome, ShelfReport, ShelfState, homes};
 use crate::lock;
 use crate::maintenance::succeeded;
+use crate::old_indexes::with_lost_rows;
 use crate::service::Shared;
 
 /// How often the packs are searched for work. That takes longer with each of them.
@@ -104,8 +105,9 @@ impl<'a> Repacker<'a> {
 
     fn remove_strays(&self) -> Result<u64, ShelfError> {
         let packs = self.shared.medium.packs();
-        let (strays, bare) = (packs.survey(self.disk.id())?, packs.bare());
-        let unwanted = strays.into_iter().filter(|(pack, _)| !bare.contains(&pack.volume));
+        let (strays, mut in_need) = (packs.survey(self.disk.id())?, packs.bare());
+        in_need.extend(with_lost_rows(self.shared));
+        let unwanted = strays.into_iter().filter(|(pack, _)| !in_need.contains(&pack.volume));
         // Removals may go on for an hour, in which a seed can bring the same pack again.
         let is_known = |id| packs.get(id).is_some_and(|it| it.shelf == self.disk.id());
         let unwanted = unwanted.filter(|(pack, _)| !is_known(pack.id));
