@@ -164,6 +164,7 @@ fn open(
     node_state.date_processes_by(|it| {
         if it.pid == std::process::id() { Some(now()) } else { emberfs_fuse::thread_start(it.pid) }
     });
+    node_state.find_ancestors_by(emberfs_host::nearest_ancestors);
     node_state.totals().set_rebuild_floor(u64::from(config.rebuild_floor_mb) * 1_000_000);
     let drives = slow_disks::spin_up(config, node_state.totals())?;
 

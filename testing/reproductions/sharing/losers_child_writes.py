@@ -3,32 +3,56 @@
 
 A process on node 2 locks `file.lock` with fcntl, opens `file`, and has `cat` write to that descriptor, as a filter or a compressor would.
 Node 2 is cut off until node 3 has taken the lock and synced a record. After the cut, `cat` gets its input.
-VARIANT is mount (the default) or library.
+VARIANT is mount (the default) or library. With `-inherited` after that, the holder's parent has opened `file`.
+With `-exit`, the holder exits after the cut and before `cat` writes.
 Right: node 3's record is still there. The control uses flock.
 """
 
+import os
+import subprocess
+import sys
+
 import rig
+
+HOLDER = """
+import fcntl, os, subprocess
+own, lock = {given} or os.open('{near}', os.O_RDWR), os.open('{near}.lock', os.O_RDWR)
+{lock}(lock, fcntl.LOCK_EX)
+cat = subprocess.Popen('cat', stdin={source}, stdout=own, pass_fds=[lock])
+print('ready', flush=True)
+cat.wait()
+"""
 
 
 def case():
     (cluster := rig.Dev()).volume("v")
-    holder, other = rig.Process(rig.LIBRARY if rig.VARIANT == "library" else None), rig.Process()
+    path, _, twist = (rig.VARIANT or "mount").partition("-")
     near, far = (f"{cluster.mount(node)}/v/file" for node in (2, 3))
     rig.save(far, b""), rig.save(f"{far}.lock", b"")
-    own, fd = holder.must(f"os.open('{near}', os.O_RDWR)"), other.must(f"os.open('{far}', os.O_RDWR)")
-    own_lock = holder.must(f"os.open('{near}.lock', os.O_RDWR)")
-    fd_lock = other.must(f"os.open('{far}.lock', os.O_RDWR)")
+    other = rig.Process()
+    fd, fd_lock = (other.must(f"os.open('{it}', os.O_RDWR)") for it in (far, f"{far}.lock"))
     lock = "fcntl.flock" if rig.CONTROL else "fcntl.lockf"
-    start = f"globals().update(cat=__import__('subprocess').Popen('cat', stdin=-1, stdout={own}, pass_fds=[{own_lock}]))"
-    holder.must(f"{lock}({own_lock}, fcntl.LOCK_EX)")
-    holder.must(start)
+    given = os.open(near, os.O_RDWR) if twist == "inherited" else None
+    source, feed = os.pipe()
+    holder = subprocess.Popen(
+        [sys.executable, "-c", HOLDER.format(near=near, given=given, source=source, lock=lock)],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        pass_fds=[source] if given is None else [source, given],
+        env=os.environ | (rig.LIBRARY if path == "library" else {}),
+    )
+    rig.need(holder.stdout.readline() == b"ready\n", "the holder has failed")
     cluster.fault("cut 2")
     rig.until("the lock to pass on", lambda: other.ask(f"{lock}({fd_lock}, fcntl.LOCK_EX | fcntl.LOCK_NB)") is None)
     other.must(f"(os.write({fd}, b'synced'), os.fsync({fd}))")
     cluster.fault("heal 2")
     rig.until("the node's return", lambda: rig.serves(f"{cluster.mount(2)}/v"))
-    answer = holder.ask(f"(cat.communicate(b'stale!') and cat.returncode, os.close({own}))")
-    return rig.contents(far) == b"synced", f"`cat` and close gave {answer}, and the file has {rig.contents(far)}"
+    if twist == "exit":
+        holder.kill(), holder.wait()
+    os.write(feed, b"stale!"), os.close(feed)
+    errors = holder.stderr.read() if holder.returncode else holder.communicate()[1]
+    return rig.contents(far) == b"synced", f"`cat` said {errors}, and the file has {rig.contents(far)}"
 
 
 rig.main(case)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use emberfs_fs::Cache;
 use emberfs_replication::NodeTotals;
-use emberfs_types::{Instant, RecoveryTable};
+use emberfs_types::{Instant, ProcessId, RecoveryTable};
 
 use crate::fencing::{FreeSlots, KeptSession, LockHolders, newest_handle};
 use crate::pending_changes::PendingChanges;
@@ -53,8 +53,13 @@ impl NodeState {
     }
 
     /// Gives the engines a way to tell when a process started. They ask only after the recovery table has been full.
-    pub fn date_processes_by(&self, start_of: fn(emberfs_types::ProcessId) -> Option<Instant>) {
+    pub fn date_processes_by(&self, start_of: fn(ProcessId) -> Option<Instant>) {
         self.lock_holders.date_processes_by(start_of);
+    }
+
+    /// Gives the engines a way to list a process's ancestors. They ask at its first write through a descriptor of another's.
+    pub fn find_ancestors_by(&self, ancestors_of: fn(ProcessId) -> Vec<ProcessId>) {
+        self.lock_holders.find_ancestors_by(ancestors_of);
     }
 
     /// What the engines' replicators have in common.

@@ -194,12 +194,23 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             route.cancel_changes(process, &mut self.writers, &mut self.shared);
             self.exited.extend(route.has_call_of(process).then_some(process));
         }
+        self.forget(process);
+        self.disown_lock_files(process);
+    }
+
+    /// Follows an exit, and again the end of the calls that the process has left.
+    pub(crate) fn forget(&mut self, process: ProcessId) {
         self.writers.forget(process);
+        if !self.exited.contains(&process) {
+            self.writers.forget_borrower(process);
+        }
         // A shard that has yet to hear of the exit may still have logged writes to refuse.
         if !self.shared.pending_changes.has_log(process) {
             self.writers.lock_holders.forget(process);
         }
-        self.disown_lock_files(process);
+        if self.writers.fence_left_by_losers() {
+            self.shared.revoke_all();
+        }
     }
 
     /// Gives up the lock files of a process if it `is_exiting`, so that its exit's [close](crate::Close) can wait for that.

@@ -97,11 +97,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             }
             let is_done =
                 |&it: &ProcessId| !self.routes.values().any(|route| route.has_call_of(it));
-            for process in self.exited.extract_if(.., is_done) {
-                self.writers.forget(process);
-                if !self.shared.pending_changes.has_log(process) {
-                    self.writers.lock_holders.forget(process);
-                }
+            for process in self.exited.extract_if(.., is_done).collect::<Vec<_>>() {
+                self.forget(process);
             }
             for (_, idle) in self.routes.extract_if(.., |_, route| route.is_idle(self.shared.now)) {
                 self.first_request_id = self.first_request_id.max(idle.next_request_id());

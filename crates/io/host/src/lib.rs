@@ -22,7 +22,9 @@ pub use handles::Handles;
 pub use idle_processors::IdleProcessors;
 pub use origin::Origin;
 pub use proc_status::{ProcStatus, ancestors};
-pub use processes::{Processes, grow_descriptor_table, is_alive, pid, raise_descriptor_limit};
+pub use processes::{
+    Processes, grow_descriptor_table, is_alive, nearest_ancestors, pid, raise_descriptor_limit,
+};
 pub use requirements::{Unsupported, check_kernel, check_privileges, is_uring_disabled};
 pub use sys::{lower_priority, set_time_slice};
 pub use threads::ThreadState;

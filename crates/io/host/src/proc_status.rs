@@ -92,14 +92,20 @@ impl ProcStatus {
     }
 }
 
+pub const ANCESTORS_MAX: usize = 32;
+
+/// The pid of a process's parent, or 0 if that is outside the pid namespace.
+pub fn parent(pid: u32) -> Option<u32> {
+    let text = fs::read(format!("/proc/{pid}/status")).ok()?;
+    let mut lines = text.split_inclusive(|&byte| byte == b'\n').skip(1);
+    lines.find_map(|line| value(line, b"PPid:"))?.parse().ok()
+}
+
 /// The pids of a process's ancestors. `None` if it or one of them has just ended, or if they are many.
 pub fn ancestors(mut pid: u32) -> Option<Vec<u32>> {
-    const ANCESTORS_MAX: usize = 32;
     let mut pids = Vec::new();
     while pids.len() < ANCESTORS_MAX {
-        let text = fs::read(format!("/proc/{pid}/status")).ok()?;
-        let mut lines = text.split_inclusive(|&byte| byte == b'\n').skip(1);
-        pid = lines.find_map(|line| value(line, b"PPid:"))?.parse().ok()?;
+        pid = parent(pid)?;
         if pid == 0 {
             return Some(pids);
         }

@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, setrlimit};
 
+use crate::proc_status::{ANCESTORS_MAX, parent};
 use crate::{ProcStatus, sys};
 
 /// Beyond this many live processes, or as many as there are descriptors for, new ones get `ENFILE`.
@@ -174,6 +175,16 @@ impl AsFd for Processes {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.exits.as_fd()
     }
+}
+
+/// A process's ancestors, from its parent up to any that has just ended.
+pub fn nearest_ancestors(process: ProcessId) -> Vec<ProcessId> {
+    let identify = |pid| {
+        let pidfd = pidfd_open(crate::pid(pid)?, PidfdFlags::empty()).ok()?;
+        Some(ProcessId { pid, started: rustix::fs::fstat(pidfd).ok()?.st_ino })
+    };
+    let pids = std::iter::successors(parent(process.pid), |&pid| parent(pid));
+    pids.take(ANCESTORS_MAX).map_while(identify).collect()
 }
 
 /// A process or thread id in the form that system calls take, if it can be one.

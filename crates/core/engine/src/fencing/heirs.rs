@@ -5,9 +5,6 @@
 //! descriptor. The kernel does not say who they are, and more can be forked after the loss. So for as
 //! long as such a file stays open, each process's first call and all its changes wait until the daemon
 //! has inspected that process's descriptors.
-//!
-//! No child inherits a process's own lock or its lock file. But a child that writes through a descriptor
-//! which the holder has opened is doing the holder's work, so that write depends on the holder's locks too.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -151,23 +148,12 @@ impl<L: RecoveryTable> Writers<L> {
         if let Standing::Uninspected(volume) = standing {
             self.heirs.wanted.extend(self.lock_holders.inspect(process, volume));
         }
-        let lender = self.lender(call).filter(|_| standing == Standing::Clear);
-        let lenders = lender.map(|it| self.lock_holders.standing(it, call.file.volume, now));
-        lenders.filter(|it| matches!(it, Standing::Unsure(_))).unwrap_or(standing)
-    }
-
-    /// The other process that opened the descriptor through which a call writes.
-    fn lender(&self, call: &Call) -> Option<ProcessId> {
-        let handle = call.handle.filter(|_| call.op.changes_contents())?;
-        self.opener(handle).filter(|&it| it != call.caller.process)
-    }
-
-    /// Fences the descriptor of a write, if its opener has lost a lock since it opened that.
-    pub(super) fn fence_if_lent_by_loser(&mut self, call: &Call) {
-        let upto = self.lender(call).and_then(|it| self.lock_holders.lost_upto(it));
-        if let Some(handle) = call.handle.filter(|&it| Some(it) <= upto) {
-            self.fence_failed_write(handle);
+        if standing != Standing::Clear {
+            return standing;
         }
+        let lenders = self.loan(call).lenders.into_iter();
+        let mut theirs = lenders.map(|it| self.lock_holders.standing(it, call.file.volume, now));
+        theirs.find(|it| matches!(it, Standing::Unsure(_))).unwrap_or(standing)
     }
 
     /// Asks for an inspection of a process for a volume's locks, unless one is under way.

@@ -24,7 +24,7 @@ use emberfs_types::{
 };
 use smallvec::SmallVec;
 
-use super::{Inspection, LostChange, LostLock, Summary};
+use super::{Inspection, Loan, LostChange, LostLock, Summary};
 use crate::message::{Probe, WaitId};
 use guards::Tags;
 pub(crate) use guards::{Guard, TagRequests};
@@ -69,6 +69,10 @@ struct Table {
     shareable: BTreeMap<VolumeId, Shareables>,
     inspected: BTreeMap<(ProcessId, VolumeId), Inspected>,
     losers: BTreeMap<ProcessId, Loser>,
+    /// For those that have exited: the newest handle at the loss, and a bit for each shard that has yet to fence theirs.
+    exited_losers: BTreeMap<ProcessId, (Handle, u32)>,
+    /// Asks the kernel for a process's ancestors.
+    ancestors_of: Option<fn(ProcessId) -> Vec<ProcessId>>,
     /// The processes whose fences an earlier daemon may have had no room for.
     suspects: Summary,
     /// Asks the kernel when a process started, and lists those that it has shown to be later than that.
@@ -158,6 +162,13 @@ impl Table {
     fn add_loser(&mut self, process: ProcessId, newest: Handle) {
         let (number, upto) = (self.take_number(), Some(newest));
         self.losers.insert(process, Loser { number, upto, is_told: false, fenced_in: None });
+    }
+
+    fn is_lent_by_loser(&self, loan: &Loan) -> bool {
+        loan.lenders.iter().any(|lender| {
+            let of_live = self.losers.get(lender).and_then(|it| it.upto);
+            Some(loan.handle) <= of_live.max(self.exited_losers.get(lender).map(|it| it.0))
+        })
     }
 
     /// A loss that reaches beyond the summary's handles is later than all that the summary stands for.
@@ -537,9 +548,29 @@ impl LockHolders {
         table.losers.get(&process).copied().filter(|it| it.fenced_in != Some(volume))
     }
 
-    /// The newest handle that was open when a process last lost a lock.
-    pub(super) fn lost_upto(&self, process: ProcessId) -> Option<Handle> {
-        self.read().losers.get(&process)?.upto
+    /// Whether a lender has lost a lock since the descriptor was opened.
+    pub(super) fn is_lent_by_loser(&self, loan: &Loan) -> bool {
+        self.read().is_lent_by_loser(loan)
+    }
+
+    /// The losers that have exited since a shard last asked, each with the newest handle at its loss.
+    pub(super) fn take_exited_losers(&self, shard: ShardId) -> Vec<(ProcessId, Handle)> {
+        let (mut taken, bit) = (Vec::new(), 1 << shard.index());
+        self.lock().exited_losers.retain(|&process, (upto, shards)| {
+            taken.extend((*shards & bit != 0).then_some((process, *upto)));
+            *shards &= !bit;
+            *shards != 0
+        });
+        taken
+    }
+
+    pub fn find_ancestors_by(&self, ancestors_of: fn(ProcessId) -> Vec<ProcessId>) {
+        self.lock().ancestors_of = Some(ancestors_of);
+    }
+
+    pub(super) fn ancestors(&self, process: ProcessId) -> Vec<ProcessId> {
+        let ask = self.read().ancestors_of;
+        ask.map(|ask| ask(process)).unwrap_or_default()
     }
 
     pub fn date_processes_by(&self, start_of: fn(ProcessId) -> Option<Instant>) {
@@ -580,7 +611,9 @@ impl LockHolders {
     /// Forgets a process that has exited.
     pub fn forget(&self, process: ProcessId) {
         let mut table = self.lock();
-        table.losers.remove(&process);
+        if let Some(upto) = table.losers.remove(&process).and_then(|it| it.upto) {
+            table.exited_losers.insert(process, (upto, (1 << ShardId::COUNT) - 1));
+        }
         table.unsuspected.remove(&process);
         while let Some(at) = table.of_exited.iter().rposition(|it| it.0 == process) {
             let holder = table.of_exited.swap_remove(at);

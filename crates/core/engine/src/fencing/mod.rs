@@ -16,6 +16,7 @@ mod evicted;
 mod fences;
 mod handles;
 mod heirs;
+mod loans;
 mod lock_holders;
 mod locks;
 mod mount_end;
@@ -28,7 +29,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use emberfs_types::{ProcessId, RecoveryTable, VolumeId};
+use emberfs_types::{ProcessId, RecoveryTable, ShardId, VolumeId};
 
 use changes::Changes;
 pub(crate) use changes::Unconfirmed;
@@ -41,6 +42,7 @@ use fences::{Fence, Fences, Scope};
 pub(crate) use handles::Handles;
 use heirs::Heirs;
 pub use heirs::{Inspection, LostLock};
+use loans::{Loan, Loans};
 pub(crate) use lock_holders::{Guard, LockHolders, Standing, TagRequests};
 use locks::{Locker, Locks};
 pub use mount_end::{end_mount, is_settled};
@@ -66,12 +68,13 @@ pub(crate) struct Writers<L> {
     owed: OwedErrors,
     told_syncs: ToldSyncs,
     heirs: Heirs,
+    loans: Loans,
     past: PastSessions,
     pub lock_holders: LockHolders,
 }
 
 impl<L: RecoveryTable> Writers<L> {
-    fn new(recovery_table: L, free: FreeSlots, lock_holders: LockHolders) -> Self {
+    fn new(recovery_table: L, shard: ShardId, free: FreeSlots, lock_holders: LockHolders) -> Self {
         Self {
             evicted: Evicted::new(recovery_table.slots()),
             table: Table::new(recovery_table, free),
@@ -83,6 +86,7 @@ impl<L: RecoveryTable> Writers<L> {
             owed: OwedErrors::default(),
             told_syncs: ToldSyncs::default(),
             heirs: Heirs::default(),
+            loans: Loans::new(shard),
             past: PastSessions::default(),
             lock_holders,
         }

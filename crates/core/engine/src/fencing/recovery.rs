@@ -67,7 +67,7 @@ impl<L: RecoveryTable> Writers<L> {
         offered: &[KeptSession],
     ) -> Result<(Self, Vec<Resumable>), Undecodable> {
         let slots = recovery_table.slots();
-        let mut this = Self::new(recovery_table, free, lock_holders);
+        let mut this = Self::new(recovery_table, shard, free, lock_holders);
         let (mut writes, mut locks, mut fences) = (Vec::new(), Vec::new(), Vec::new());
         let (mut lost_locks, mut owed, mut seen) = (Vec::new(), Vec::new(), Vec::new());
         for slot in (0..slots).rev() {

@@ -96,7 +96,7 @@ impl Route {
         let guard = || {
             shared.lock_holders.guard_after(
                 pending.inspections_before,
-                process,
+                (process, writers.loan(&pending.call)),
                 self.volume,
                 is_change(op),
                 &mut wait.last_lock,

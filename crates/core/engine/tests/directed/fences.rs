@@ -1443,16 +1443,32 @@ fn a_descriptor_whose_opener_has_lost_a_lock_takes_no_write_from_a_child() {
     }
 }
 
-/// `TL3c`. Nothing tells the node which descriptors a process has inherited.
+/// `TL3c`.
 #[test]
-#[should_panic(expected = "the child has written")]
-fn known_bug_a_descriptor_that_a_loser_had_inherited_takes_no_write_from_its_child() {
+fn a_descriptor_that_a_loser_had_inherited_takes_no_write_from_its_child() {
     let mut rig = Rig::new();
-    let (shell, holder, child) = (rig.create(D), rig.create(D), rig.create(D));
+    let (shell, holder, stranger) = (rig.create(D), rig.create(D), rig.create(D));
     rig.call(holder, crate::locks::lock(1)).unwrap();
     rig.crash(D);
-    let answer = rig.call(Open { pid: child.pid, ..shell }, write("stale"));
-    assert!(answer.is_err(), "the child has written");
+    let child = Open { pid: crate::rig::child_of(holder), ..shell };
+    rig.call(Open { pid: stranger.pid, ..shell }, write("sound")).expect("it had no lock");
+    assert_eq!(rig.call(child, write("stale")), Err(Errno::EIO));
+    let newer = Open { pid: child.pid, ..rig.create(D) };
+    rig.call(newer, write("new")).expect("it was opened after the loss");
+}
+
+/// `TL3c`.
+#[test]
+fn a_descriptor_stays_fenced_after_the_exit_of_the_loser_that_opened_it() {
+    let mut rig = Rig::new();
+    let (holder, child) = (rig.create(D), rig.create(D));
+    let locker = Open { pid: holder.pid, ..rig.create(D) };
+    rig.call(locker, crate::locks::lock(1)).unwrap();
+    rig.crash(D);
+    rig.exit(holder);
+    rig.reload(D);
+    assert_eq!(rig.call(Open { pid: child.pid, ..holder }, write("stale")), Err(Errno::EIO));
+    rig.call(child, write("new")).expect("the child itself has lost nothing");
 }
 
 /// `BF2b`.

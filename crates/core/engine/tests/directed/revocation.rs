@@ -125,6 +125,41 @@ fn a_change_on_its_way_ends_with_its_lock_although_its_primary_hears_of_no_clock
     }
 }
 
+/// `TL3c`.
+#[test]
+fn a_childs_write_on_its_way_ends_with_its_parents_lock() {
+    for is_opener in [true, false] {
+        let mut locks = Rig::new();
+        let mut data = locks.second_shard_with_guests(&[D]);
+        let (holder, mut writer) = (locks.create(D), data.create(D));
+        let opener = if is_opener { holder.pid } else { holder.pid + 100 };
+        writer = Open { pid: opener, handle: data.new_handle(), ..writer };
+        data.call(writer, Op::Open { access: 6 }).unwrap();
+        writer.pid = if is_opener { holder.pid + 100 } else { crate::rig::child_of(holder) };
+        let rival = locks.open(C, holder.file);
+        let mut pair = Pair { locks, data, holder, writer, rival };
+        pair.run(MOMENT);
+        let own = |owner| Op::Lock {
+            lock: Lock { owner, mode: LockMode::Exclusive, start: 0, end: Lock::END, pid: 0 },
+            wait: true,
+        };
+        pair.call(holder, own(LockOwner::Range(1))).unwrap();
+        pair.call(writer, write("")).unwrap();
+        pair.data.paused = vec![A, B, C];
+        let change = pair.data.begin(writer, write("late"));
+        pair.run(MOMENT);
+        pair.locks.isolate(&[D]);
+        pair.run(EXPIRY);
+        pair.data.delay(|from, _, message| from == D && message.contains("Call"));
+        pair.data.paused.clear();
+        assert_eq!(pair.call(rival, own(LockOwner::Range(2))), Ok(Reply::Done));
+        pair.data.heal();
+        pair.run(MOMENT);
+        assert_ne!(pair.contents(), "late", "the change has been made without its lock");
+        assert_eq!(pair.finish(change), Err(Errno::EIO));
+    }
+}
+
 #[test]
 fn a_change_on_its_way_that_beats_the_revocation_comes_before_the_next_grant() {
     let (mut pair, change) = Pair::with_late_write(Rig::of_guests());

@@ -7,19 +7,27 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_types::{Instant, Position, ProcessId, VolumeId};
 
-use super::{LockHolders, Table, all_of};
+use super::{Loan, LockHolders, Table, all_of};
 use crate::tags::{LockedFiles, Tag};
 
 /// The sessions whose locks a call to another volume may rely on.
 #[derive(Clone, Debug)]
 pub(crate) struct Guard {
     process: ProcessId,
+    /// The call also relies on the locks that these have taken.
+    lenders: Vec<ProcessId>,
     /// A loss with a later number than this ends the guard for good.
     since: u64,
     /// The inspections before this [mark](LockHolders::mark_inspections) do not clear the call.
     mark: u64,
     /// Each session's volume and number.
     sessions: Vec<(VolumeId, u64)>,
+}
+
+impl Guard {
+    fn takers(&self) -> impl Iterator<Item = ProcessId> {
+        self.lenders.iter().copied().chain([self.process])
+    }
 }
 
 /// What is known of the notes of one session.
@@ -46,7 +54,7 @@ pub(crate) struct TagRequests {
 
 impl Table {
     fn has_lost(&self, guard: &Guard) -> bool {
-        self.losers.get(&guard.process).is_some_and(|it| it.number > guard.since)
+        guard.takers().filter_map(|it| self.losers.get(&it)).any(|it| it.number > guard.since)
     }
 
     /// Whether a process shares a lock in a volume, or ended before that could be ruled out.
@@ -73,7 +81,7 @@ impl Table {
     /// The files of a volume on which a process has a lock, or may have inherited one up to the number `last_lock`.
     fn locked_files(
         &self,
-        &Guard { process, mark, .. }: &Guard,
+        guard @ &Guard { process, mark, .. }: &Guard,
         volume: VolumeId,
         last_lock: u64,
     ) -> LockedFiles {
@@ -85,9 +93,8 @@ impl Table {
         };
         let shareable = self.shareable.get(&volume).into_iter().flat_map(|it| &it.by_number);
         let shared = shareable.filter(|it| may_share(*it.0)).map(|it| it.1.lock.file.inode);
-        LockedFiles::of(
-            self.held.get(&(process, volume)).into_iter().flatten().copied().chain(shared),
-        )
+        let taken = guard.takers().filter_map(|it| self.held.get(&(it, volume)));
+        LockedFiles::of(taken.flatten().copied().chain(shared))
     }
 
     fn held_until(&self, guard: &Guard) -> Instant {
@@ -114,14 +121,14 @@ impl LockHolders {
         is_change: bool,
         last_lock: &mut Option<u64>,
     ) -> Option<Guard> {
-        self.guard_after(0, process, volume, is_change, last_lock)
+        self.guard_after(0, (process, Loan::default()), volume, is_change, last_lock)
     }
 
     /// The same for a call that the inspections before `mark` do not clear.
     pub fn guard_after(
         &self,
         mark: u64,
-        process: ProcessId,
+        (process, loan): (ProcessId, Loan),
         volume: VolumeId,
         is_change: bool,
         last_lock: &mut Option<u64>,
@@ -136,12 +143,19 @@ impl LockHolders {
                     || table.may_have_received(process, it, mark, last_lock))
         });
         let others = held.chain(shared).filter(|&other| other != volume);
-        let sessions: Vec<_> = others.map(|it| (it, table.session(it).0)).collect();
+        let mut sessions: Vec<_> = others.map(|it| (it, table.session(it).0)).collect();
+        for (&(_, other), _) in loan.lenders.iter().flat_map(|&it| table.held.range(all_of(it))) {
+            if other != volume && sessions.iter().all(|it| it.0 != other) {
+                sessions.push((other, table.session(other).0));
+            }
+        }
         // Another shard may have lost the lock since the change was admitted.
         let loser = table.losers.get(&process).filter(|_| is_change);
-        let has_lost = loser.is_some_and(|it| !it.is_told && it.fenced_in != Some(volume));
+        let has_lost = loser.is_some_and(|it| !it.is_told && it.fenced_in != Some(volume))
+            || table.is_lent_by_loser(&loan);
         let since = if has_lost { 0 } else { table.serial };
-        (has_lost || !sessions.is_empty()).then_some(Guard { process, since, mark, sessions })
+        let guard = Guard { process, lenders: loan.lenders, since, mark, sessions };
+        (has_lost || !guard.sessions.is_empty()).then_some(guard)
     }
 
     /// The guard's volumes in which its process is not known to have a lock. An inspection may clear it.
@@ -150,7 +164,8 @@ impl LockHolders {
         let volumes = guard.sessions.iter().map(|it| it.0);
         volumes
             .filter(|&it| {
-                !table.held.contains_key(&(process, it)) && !table.counts_as_heir(process, it)
+                guard.takers().all(|taker| !table.held.contains_key(&(taker, it)))
+                    && !table.counts_as_heir(process, it)
             })
             .collect()
     }
@@ -203,7 +218,7 @@ impl LockHolders {
         stale
     }
 
-    /// Whether the guard's process has lost a lock since the guard was made.
+    /// Whether the guard's process or a lender has lost a lock since the guard was made.
     pub fn has_lost(&self, guard: &Guard) -> bool {
         self.read().has_lost(guard)
     }
