@@ -16,10 +16,12 @@ The request named a file but no handle. So the node cleared any caller that had 
 The library asks with an `ioctl`, whose request names the handle. If that is refused, as by a daemon of 0.4, it asks in the old way.
 We had first counted the caller's descriptors in `/proc`, which failed, since that does not show a lazy descriptor's file.
 
+That left the bug to a process with the library of 0.4. So a request without a handle now counts as one through the file's oldest, whatever its caller has opened since.
+
 ## Cost
 
-None. A process that still has the library of 0.4 keeps the bug until it is restarted.
+With the library of 0.4, each process gets one needless error if anybody has a descriptor for the same file that is older than a loss.
 
 ## Test
 
-Case AF3, which was an expected failure, and `a_syncfs_that_names_its_handle…` in the engine.
+Case AF3, which was an expected failure, and `a_syncfs_that_names_its_handle…` and `a_syncfs_that_names_no_handle…` in the engine.

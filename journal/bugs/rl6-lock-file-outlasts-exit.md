@@ -14,9 +14,13 @@ The node disowned the file only once it had heard of the exit, which a parent ca
 
 Under the library, the close of the exit guard disowns the file, and waits for that commit. Such an exit takes that much longer.
 
-A process without the library may have no file open, and its exit then sends the node nothing that could be held (RL6b, open). The primary could ask the holder's node before each refusal, but a lookup would still show the file. That has not been tried.
-A whole fix would treat lookups alike: before it shows or defends a held lock file, the primary has the holder's node poll the holder's pidfd. Each poll of a busy lock would then cost a round trip, and wait for a node that is cut off.
+A process without the library may have no file open, and its exit then sends the node nothing that could be held (RL6b). So before the primary refuses to remove or rename a lock file,
+it asks the holder's node, with the message that it has for a closed `flock`. That node first takes note of all exits, and answers only if the file is still held.
+A refusal costs a round trip, or 250 ms if the holder is cut off.
+
+A lookup or a create still finds the file for some milliseconds (RL6c, open), as it would for good on a local disk. The same check would end that, but we left it out.
+Programs poll a busy lock file, and on the bare mount each create holds its directory. So twenty pollers at 250 ms each would fail other calls there whenever a holder is cut off.
 
 ## Test
 
-Case RL6 failed before the fix. Case RL6b is an expected failure.
+Cases RL6 and RL6b failed before their fixes, and so did `the_removal_of_a_lock_file_is_not_refused_after_its_holders_exit` in the engine. The test after that is the expected failure for RL6c.

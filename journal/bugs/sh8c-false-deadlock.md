@@ -24,9 +24,11 @@ The taker may be waiting for that very thread, which nobody can tell. So after 1
 
 A true deadlock with such a wait lasts 10 s. A cycle that the taker would have ended later than that still gets `EDEADLK`.
 
-The independent test of this fix found the same delay for a process's own lock on the bare mount, and for a single thread after a reload (UF4, open). A kept session does not name a lock's thread.
-Guessing the main thread would bring the false error back for some programs, so we kept the delay.
+The independent test of this fix found the same delay for a process's own lock on the bare mount, and for a single thread after a reload (UF4).
+A lock's entry in the recovery table now ends with its thread, where earlier releases do not look, so a reload keeps that.
+The delay stays for a process on the bare mount whose threads differ, unless a `close` has shown the node its name as an owner. The request does not say which kind of lock it is.
 
 ## Test
 
 Case SH8c, and `a_cycle_that_another_thread_can_end_is_a_deadlock_only_if_it_lasts` in the engine, which also has both kinds of true deadlock.
+`a_deadlock_of_single_threads_is_found_at_once_after_a_reload` was the expected failure for UF4.

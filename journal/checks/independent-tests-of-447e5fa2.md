@@ -55,7 +55,7 @@ It did not test `migrate`, etcd with TLS, systemd, `--remote`, real disks or slo
 Leads:
 
 - After power cuts of a whole cluster of mixed releases, 29 calls were late, by up to 1.2 s, against 2 on 447e5fa2. That is one run each, at a load of 70.
-- `wanted_by` seems to take a thread whose system call it cannot read for one that wants no lock.
+- `wanted_by` seems to take a thread whose system call it cannot read for one that wants no lock. It does not: `registers` gives `None` only for a running thread, and an unreadable call is judged by where the thread sleeps, or else wants any lock.
 - After 64 later losses, an accepted loss no longer fences a node that returns. That node's next `fsync` still fails.
 - `ok-to-stop` may pass before a primary notices that it has lost etcd.
 - If a damaged entry keeps the watch of the map from starting, a later revocation may block all of that node's claims.

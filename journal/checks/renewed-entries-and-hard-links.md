@@ -18,7 +18,7 @@ We looked for other changes that relied on expiry, and found none. Lock files we
 **Many links.** A file with over 256 names is now reported only by sweeps, which are paced, and which its writes share. With 3,000 and 30,000 links, that p99 was then 14 and 99 ms, in a development build.
 
 **By reading only.** A periodic heartbeat can confirm a guest's lazy ticket without the engine's hearing of it. If a whole handover then ends within that ticket's 500 µs,
-the opener is fenced needlessly. We could not make that happen.
+the opener is fenced needlessly. We could not make that happen then. It is [J8](../bugs/j8-handover-fences-an-opener.md).
 
 ## What held
 

@@ -162,6 +162,11 @@ impl<W: Clone + Eq> LockTable<W> {
         self.queues.contains_key(&inode)
     }
 
+    /// Whether a grant could drop a `flock` of the file whose owner waits to convert it.
+    pub fn has_converting(&self, inode: InodeId) -> bool {
+        self.held(inode).iter().any(|it| it.is_converting)
+    }
+
     /// The first waiter, if it could be made the next holder and has not been.
     ///
     /// It must want an exclusive lock. A shared one can follow a downgrade, and if that were lost
@@ -434,9 +439,11 @@ impl<W: Clone + Eq> LockTable<W> {
                 || held.iter().any(|held| held.owner() == claim.owner())
         };
         // Not even a restored next holder stands in the way of a downgrade or a repetition.
+        let may_repeat = || blockers(held, claim).all(|it| it.next_holder.is_some());
         let is_spanned_by = |held: &OwnedLock| {
             held.owner() == claim.owner()
-                && (held.lock.mode == LockMode::Exclusive || held.lock.mode == claim.lock.mode)
+                && (held.lock.mode == LockMode::Exclusive
+                    || (held.lock.mode == claim.lock.mode && may_repeat()))
                 && held.lock.start <= claim.lock.start
                 && claim.lock.end <= held.lock.end
         };

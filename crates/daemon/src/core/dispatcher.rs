@@ -59,6 +59,7 @@ impl Dispatcher {
     fn drain(&mut self) -> Result<(), Error> {
         let drains = self.common.mount.take_drains();
         self.read_requests(REQUESTS_PER_DRAIN)?;
+        self.post_exits();
         for (shard, drain) in drains {
             self.common
                 .mailboxes

@@ -108,12 +108,30 @@ fn create_in_child(path: &Path) -> (File, Child) {
     (pidfd_getfd(pidfd, 3, PidfdGetfdFlags::empty()).unwrap().into(), child)
 }
 
+const SAVE: &str = "dd if=/dev/zero count=1 conv=fsync status=none 2>/dev/null && echo saved >&2";
+
+/// Whether a child can write through a descriptor and sync it. An orphan is no longer this process's descendant by then.
+fn is_saved_by_child(file: &File, is_orphan: bool) -> bool {
+    let script =
+        if is_orphan { format!("exec 3<&0; (read -r _ <&3; {SAVE}) &") } else { SAVE.into() };
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &script]).stdin(Stdio::piped()).stderr(Stdio::piped());
+    let mut shell = shell.stdout(file.try_clone().unwrap()).spawn().unwrap();
+    let go_ahead = shell.stdin.take();
+    shell.wait().unwrap();
+    drop(go_ahead);
+    std::io::read_to_string(shell.stderr.take().unwrap()).unwrap() == "saved\n"
+}
+
 #[test]
 fn a_restart_fences_the_lock_holders_of_each_shard_and_nobody_else() {
     let cluster = cluster();
     // A descriptor that the holder had opened itself would be fenced for everybody (TL3).
     let open = |volume| create_in_child(&cluster.mount(1).join(name(volume)));
     let (mut files, _openers): (Vec<_>, Vec<_>) = (0..VOLUMES).map(open).unzip();
+    let own = File::create(cluster.mount(1).join(name(1)).with_extension("own")).unwrap();
+    let (inherited, _opener) =
+        create_in_child(&cluster.mount(1).join(name(1)).with_extension("lent"));
     files.iter().step_by(2).for_each(|file| file.lock().unwrap());
     cluster.kill(1).unwrap();
     cluster.start(1).unwrap();
@@ -123,15 +141,15 @@ fn a_restart_fences_the_lock_holders_of_each_shard_and_nobody_else() {
         routes.iter().all(|route| !route.unreachable).then_some(())
     })
     .unwrap();
+    assert!(!is_saved_by_child(&own, true), "a descriptor that the holder had opened");
+    assert!(!is_saved_by_child(&inherited, false), "a child of the holder");
     for (volume, file) in files.iter_mut().enumerate() {
-        let mut other = Command::new("dd");
-        other.args(["if=/dev/zero", "count=1", "conv=fsync", "status=none"]);
-        let is_saved = other.stdout(file.try_clone().unwrap()).status().unwrap().success();
+        let is_saved = is_saved_by_child(file, true);
         assert_eq!(is_saved, !volume.is_multiple_of(2), "another process in volume {volume}");
         // A lock may guard files in any volume, so its holder is fenced in all of them.
         let error = file.write_all(b"mail").and_then(|()| file.sync_all()).err();
         assert_eq!(error.and_then(|it| it.raw_os_error()), Some(libc::EIO), "in volume {volume}");
-        assert!(!other.status().unwrap().success(), "a write has followed one that failed");
+        assert!(!is_saved_by_child(file, true), "a write has followed one that failed");
     }
 }
 

@@ -7,7 +7,7 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Fence, Locker, Scope, Unconfirmed, evicted, owed_errors};
+use super::{Fence, Locker, Scope, Summary, Unconfirmed, evicted, owed_errors};
 use crate::losses::LossNumber;
 
 /// An entry of the recovery table.
@@ -33,7 +33,7 @@ pub(super) enum RecoveryEntry {
     OwnLock(VolumeId, Locker),
     /// The taker of this handle's lock has closed a descriptor for it.
     Left(VolumeId, Handle),
-    /// As [`Self::Lock`], for an `fcntl` lock with [this owner](Locker::owner).
+    /// As [`Self::Lock`], for an `fcntl` lock with [this owner](Locker::owner). Its [thread](Locker::thread) may follow.
     RangeLock(VolumeId, Locker, u64),
     /// As [`Self::LostLock`], for the same.
     LostRangeLock(VolumeId, Locker, u64),
@@ -54,6 +54,9 @@ pub(super) enum RecoveryEntry {
     KnowsLosses(VolumeId, LossNumber),
     /// As [`Self::Appended`], for the provisional open of this handle and whichever record follows it. Since version 3.
     Provisional(Unconfirmed, Position, Handle),
+    /// Stands for the fences of this volume's shard that [found no room](super::overflow). It is stored at any version,
+    /// so that a release which would ignore those fences cannot start.
+    Summary(VolumeId, Summary),
 }
 
 /// No file has this number, so a [`RecoveryEntry::Told`] with it is about a whole volume.
@@ -83,6 +86,7 @@ impl RecoveryEntry {
             Self::Lock(volume, _)
             | Self::LostLock(volume, _)
             | Self::Newest(volume, _)
+            | Self::Summary(volume, _)
             | Self::OwnLock(volume, _)
             | Self::Left(volume, _)
             | Self::Guarded(volume)

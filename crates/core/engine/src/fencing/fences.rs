@@ -10,7 +10,7 @@ use emberfs_types::{
 use serde::{Deserialize, Serialize};
 
 use super::entry::{ALL_READS, KERNEL_READS};
-use super::{RecoveryEntry, SUMMARY_PID, Slot, Summary, Unconfirmed, Writers};
+use super::{RecoveryEntry, Slot, Unconfirmed, Writers};
 
 /// What a fence stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -534,13 +534,7 @@ impl<L: RecoveryTable> Writers<L> {
     pub(super) fn recover_fences(&mut self, mut fences: Vec<(Scope, Fence, Slot)>) {
         // A crash while a fence was being replaced leaves two. The stricter comes last, and stays.
         fences.sort_by_key(|(_, fence, _)| (fence.upto, !fence.is_reported));
-        let mut summaries = Vec::new();
         for (scope, fence, slot) in fences {
-            if let Scope::Process(ProcessId { pid: SUMMARY_PID, started }, volume) = scope {
-                let started = Instant(started);
-                summaries.push((volume, Summary { upto: fence.upto, started }, slot));
-                continue;
-            }
             self.track_fence(scope, fence, Some(slot));
             match scope {
                 // This entry does not say whether it was a lock that the process lost.
@@ -557,7 +551,6 @@ impl<L: RecoveryTable> Writers<L> {
                 _ => {}
             }
         }
-        self.recover_summaries(summaries);
     }
 
     /// Stores the fences that found no slot until recovery had freed some.

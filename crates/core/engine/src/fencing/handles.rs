@@ -49,15 +49,6 @@ impl Handles {
         own.filter(|it| !self.opening.contains(it.0)).map(|(&it, (file, _))| (file.inode, it))
     }
 
-    /// Whether a process's descriptor for a file may have a handle up to this one. Any handle may be its
-    /// own, unless it is known to have opened the file itself.
-    pub fn may_use_older(&self, process: ProcessId, file: FileId, upto: Handle) -> bool {
-        let is_own = |handle| self.openers.get(handle) == Some(&process);
-        let older = || self.files.range(..=upto).filter(|(_, it)| it.0 == file);
-        let has_opened = || self.files.iter().any(|(handle, it)| it.0 == file && is_own(handle));
-        older().any(|(handle, _)| is_own(handle)) || (older().next().is_some() && !has_opened())
-    }
-
     pub fn upto(&self, last: Handle) -> impl Iterator<Item = (Handle, FileId)> {
         self.files.range(..=last).map(|(&handle, it)| (handle, it.0))
     }

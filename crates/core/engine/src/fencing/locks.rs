@@ -85,13 +85,18 @@ impl<L: RecoveryTable> Writers<L> {
             Some(owner) => RecoveryEntry::RangeLock(volume, locker, owner),
             None => RecoveryEntry::Lock(volume, locker),
         };
-        self.put(&slot, &entry);
+        self.put_with(&slot, &entry, self.sole_thread(call, owner));
         self.track_lock(slot, call, owner, is_own);
+    }
+
+    /// The thread that will have taken all of an owner's locks on a file, once a call has been granted.
+    fn sole_thread(&self, call: &Call, owner: LockOwner) -> Option<Task> {
+        Some(call.caller.task).filter(|_| !self.has_other_taker(call, owner))
     }
 
     /// Notes a lock whose entry is in `slot` already.
     pub fn track_lock(&mut self, slot: Slot, call: &Call, owner: LockOwner, is_own: bool) {
-        let thread = Some(call.caller.task).filter(|_| !self.has_other_taker(call, owner));
+        let thread = self.sole_thread(call, owner);
         let locker = Locker { thread, ..Locker::of(call, owner, is_own) };
         let shareable = call.handle.filter(|_| !is_own).map(|handle| LostLock {
             handle,
@@ -243,7 +248,15 @@ impl<L: RecoveryTable> Writers<L> {
             .map(|(&(FileId { inode, .. }, owner), (locker, _))| {
                 let (taker, is_own) = (locker.process.or(locker.exited)?, locker.is_own);
                 let handle = locker.handle?;
-                Some(KeptLock { inode, owner, taker, handle, is_own, ranges: Vec::new() })
+                Some(KeptLock {
+                    inode,
+                    owner,
+                    taker,
+                    handle,
+                    is_own,
+                    ranges: Vec::new(),
+                    thread: None,
+                })
             })
             .collect()
     }

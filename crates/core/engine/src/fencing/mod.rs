@@ -46,7 +46,7 @@ use loans::{Loan, Loans};
 pub(crate) use lock_holders::{Guard, LockHolders, Standing, TagRequests};
 use locks::{Locker, Locks};
 pub use mount_end::{end_mount, is_settled};
-use overflow::{Overflow, SUMMARY_PID, Summary};
+use overflow::{Overflow, Summary};
 use owed_errors::OwedErrors;
 use past::PastSessions;
 pub use recovery::KeptSession;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use emberfs_types::{Handle, ProcessId, RecoveryTable};
 
-use super::{Fence, RecoveryEntry, SUMMARY_PID, Scope};
+use super::{Fence, RecoveryEntry, Scope};
 
 /// Each entry with its slot. A supervisor keeps its release through upgrades, so it may not know them all.
 fn entries(table: &impl RecoveryTable) -> Vec<(u32, Option<RecoveryEntry>)> {
@@ -46,9 +46,7 @@ pub fn end_mount(
     let entries = entries(table);
     let kept: BTreeSet<_> =
         entries.iter().filter_map(|(_, entry)| entry.as_ref()?.shareable_lock()).collect();
-    let has_summary = entries.iter().any(|(_, entry)| {
-        matches!(entry, Some(RecoveryEntry::Fence(Scope::Process(it, _), _)) if it.pid == SUMMARY_PID)
-    });
+    let has_summary = entries.iter().any(|it| matches!(it.1, Some(RecoveryEntry::Summary(..))));
     let mut is_needed = !kept.is_empty();
     for (slot, entry) in entries {
         let Some(entry) = entry else {
@@ -85,13 +83,14 @@ pub fn end_mount(
                 is_needed = is_needed || open.process.is_some_and(&mut is_alive);
             }
             RecoveryEntry::Fence(Scope::Process(process, _) | Scope::Writes(process, _), _) => {
-                is_needed = is_needed || process.pid == SUMMARY_PID || is_alive(process);
+                is_needed = is_needed || is_alive(process);
             }
             // Anybody's `fsync` or `syncfs` must fail for a lost change, even after its writer's exit.
             RecoveryEntry::Appended(..)
             | RecoveryEntry::Created(..)
             | RecoveryEntry::Fence(..)
             | RecoveryEntry::Evicted(..)
+            | RecoveryEntry::Summary(..)
             | RecoveryEntry::Leased(_)
             | RecoveryEntry::LostLeased(_)
             | RecoveryEntry::Guarded(_) => is_needed = true,

@@ -7,14 +7,12 @@
 
 use std::collections::BTreeSet;
 
-use emberfs_types::{Handle, Instant, ProcessId, RecoveryTable, VolumeId};
+use emberfs_types::{Handle, Instant, RecoveryTable, VolumeId};
+use serde::{Deserialize, Serialize};
 
-use super::{Fence, RecoveryEntry, Scope, Slot, Writers};
+use super::{RecoveryEntry, Scope, Slot, Writers};
 
-/// A summary is stored as the fence of a process with this pid, which no kernel gives. An earlier release can read it.
-pub(super) const SUMMARY_PID: u32 = 1 << 30;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Summary {
     pub upto: Handle,
     /// Its processes had started by this time, which the next daemon brings down to its own start. Zero if it has none.
@@ -67,11 +65,7 @@ impl<L: RecoveryTable> Writers<L> {
         if summary == self.overflow.summary && !self.overflow.slots.is_empty() {
             return;
         }
-        let all = ProcessId { pid: SUMMARY_PID, started: summary.started.0 };
-        let fence = Fence::unreported(summary.upto);
-        if let Some(slot) =
-            self.store(&RecoveryEntry::Fence(Scope::Process(all, self.overflow.volume), fence))
-        {
+        if let Some(slot) = self.store(&RecoveryEntry::Summary(self.overflow.volume, summary)) {
             self.overflow.summary = summary;
             let older = std::mem::replace(&mut self.overflow.slots, vec![slot]);
             self.free(older);

@@ -1,8 +1,10 @@
 //! Rebuilds a shard's fencing state from what the previous daemon left.
 
+use std::collections::BTreeMap;
+
 use emberfs_types::{
-    Handle, InodeId, LockOwner, Name, ProcessId, RecoveryTable, SessionId, ShardId, Undecodable,
-    VolumeId,
+    Handle, InodeId, LockOwner, Name, ProcessId, RecoveryTable, SessionId, ShardId, Task,
+    Undecodable, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +42,9 @@ pub(crate) struct KeptLock {
     /// The taker's children do not inherit it.
     pub is_own: bool,
     pub ranges: Vec<(u64, u64)>,
+    /// The next daemon takes this from the lock's entry.
+    #[serde(skip)]
+    pub thread: Option<Task>,
 }
 
 /// An earlier daemon's session, and the slots of its locks.
@@ -70,6 +75,7 @@ impl<L: RecoveryTable> Writers<L> {
         let mut this = Self::new(recovery_table, shard, free, lock_holders);
         let (mut writes, mut locks, mut fences) = (Vec::new(), Vec::new(), Vec::new());
         let (mut lost_locks, mut owed, mut seen) = (Vec::new(), Vec::new(), Vec::new());
+        let mut summaries = Vec::new();
         for slot in (0..slots).rev() {
             let Some(entry) = this.table.get(slot) else { continue };
             let slot = Slot(slot);
@@ -106,12 +112,14 @@ impl<L: RecoveryTable> Writers<L> {
                 RecoveryEntry::Left(_, handle) => _ = this.heirs.left.insert(handle, Some(slot)),
                 RecoveryEntry::LostLock(_, locker) => lost_locks.push((locker, slot)),
                 RecoveryEntry::RangeLock(volume, locker, owner) => {
-                    locks.push((volume, Locker { owner: Some(owner), ..locker }, slot));
+                    let thread = postcard::from_bytes(suffix).unwrap_or_default();
+                    locks.push((volume, Locker { owner: Some(owner), thread, ..locker }, slot));
                 }
                 RecoveryEntry::LostRangeLock(_, locker, owner) => {
                     lost_locks.push((Locker { owner: Some(owner), ..locker }, slot));
                 }
                 RecoveryEntry::Fence(scope, fence) => fences.push((scope, fence, slot)),
+                RecoveryEntry::Summary(volume, it) => summaries.push((volume, it, slot)),
                 RecoveryEntry::Told(file, process) if file.inode == super::entry::WHOLE_VOLUME => {
                     this.recover_confinement(process, file.volume, slot);
                 }
@@ -130,6 +138,7 @@ impl<L: RecoveryTable> Writers<L> {
         }
         this.recover_owed_errors(owed);
         this.recover_fences(fences);
+        this.recover_summaries(summaries);
         for (process, mark, slot) in seen {
             this.recover_seen_refusal(process, mark, slot);
         }
@@ -169,6 +178,14 @@ impl<L: RecoveryTable> Writers<L> {
             && kept.locks.iter().all(|lock| self.handles.file(lock.handle).is_some())
             && !self.has_lost_leased(kept.volume);
         is_same.then_some(())?;
+        let thread = |(_, it, _): &(_, Locker, _)| {
+            Some(((it.handle?, LockOwner::Range(it.owner?)), it.thread?))
+        };
+        let threads: BTreeMap<_, _> =
+            found.iter().filter(|it| it.0 == kept.volume).filter_map(thread).collect();
+        for lock in &mut kept.locks {
+            lock.thread = threads.get(&(lock.handle, lock.owner)).copied();
+        }
         let slots = found.extract_if(.., |it| it.0 == kept.volume).map(|it| it.2).collect();
         Some((kept, slots))
     }

@@ -45,7 +45,7 @@ impl ToldSyncs {
 
 impl<L: RecoveryTable> Writers<L> {
     /// Whether a process's `syncfs` of a descriptor for `file` must fail. That counts as the report.
-    /// Neither the kernel nor an earlier library names the descriptor's `handle`.
+    /// Neither the kernel nor an earlier library names the descriptor's `handle`, which may then be any of the file's.
     pub fn report_losses(
         &mut self,
         process: ProcessId,
@@ -58,7 +58,7 @@ impl<L: RecoveryTable> Writers<L> {
         let loss = self.lock_holders.last_lost_change();
         let is_caller_tied = self.fences_of(process).any(|it| self.is_unreported(it))
             || handle.map_or_else(
-                || self.handles.may_use_older(process, file, loss.upto),
+                || self.handles.upto(loss.upto).any(|it| it.1 == file),
                 |it| it <= loss.upto && self.handles.file(it).is_some(),
             );
         let is_file_tied = self.is_unreported(Scope::File(file));

@@ -90,7 +90,10 @@ fn a_strangers_syncfs_does_not_use_up_the_error_of_those_whom_a_loss_concerns() 
         }
         let slot = writers.reserve().unwrap();
         writers.opened_by(slot, None, OTHER, Handle(2), held);
-        assert!(!writers.report_losses(OTHER, held, None), "its descriptor is newer than the loss");
+        assert!(
+            !writers.report_losses(OTHER, held, Some(Handle(2))),
+            "its descriptor is newer than the loss"
+        );
         assert_eq!(writers.admit(&call(OTHER, 2, Op::Sync)), Err(EioCause::Fenced));
     }
 }
@@ -105,6 +108,18 @@ fn a_syncfs_that_names_its_handle_fails_only_if_that_is_older_than_the_loss() {
     writers.opened_by(slot, None, OTHER, Handle(2), FileId::ROOT);
     let failures = [2, 1, 1].map(|it| writers.report_losses(OTHER, FileId::ROOT, Some(Handle(it))));
     assert_eq!(failures, [false, true, false]);
+}
+
+/// AF3. The library of 0.4 names no handle, and a daemon of 0.4 has recorded no opener.
+#[test]
+fn a_syncfs_that_names_no_handle_fails_once_if_the_file_has_one_that_is_older_than_the_loss() {
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS));
+    writers.opened(Handle(1), FileId::ROOT);
+    writers.lose(Unconfirmed::of(&call(WRITER, 2, write())));
+    assert!(writers.report_losses(WRITER, FileId::ROOT, None));
+    let slot = writers.reserve().unwrap();
+    writers.opened_by(slot, None, OTHER, Handle(2), FileId::ROOT);
+    assert_eq!([(); 2].map(|()| writers.report_losses(OTHER, FileId::ROOT, None)), [true, false]);
 }
 
 #[test]
@@ -379,23 +394,19 @@ fn a_fence_that_finds_the_table_full_outlives_restarts() {
     }
 }
 
-/// D1r. Release 0.4 takes the summary for the fence of a process that has exited, and clears it.
+/// D1r. An entry begins with the number of its variant, and release 0.4 does not start if it meets an unknown one.
 #[test]
-#[should_panic(expected = "the descriptor takes a write after its error")]
-fn known_bug_a_fence_that_finds_the_table_full_outlives_a_rollback() {
+fn only_a_table_with_a_summary_is_refused_after_a_rollback() {
+    const VARIANTS_OF_0_4: u8 = 21;
+    let is_refused = |table: &MemoryRecoveryTable| {
+        (0..SLOTS).filter_map(|it| table.get(it)).any(|entry| entry[0] >= VARIANTS_OF_0_4)
+    };
     let (writers, count) = overfill();
-    let mut table = writers.into_recovery_table();
-    for slot in 0..SLOTS {
-        if let Some(Ok(RecoveryEntry::Fence(
-            Scope::Process(ProcessId { pid: SUMMARY_PID, .. }, _),
-            _,
-        ))) = table.get(slot).map(|it| postcard::from_bytes(&it))
-        {
-            table.clear(slot);
-        }
-    }
-    let last = Call { handle: Some(Handle(count)), ..call(WRITER, 1, write()) };
-    assert!(start(table).admit(&last).is_err(), "the descriptor takes a write after its error");
+    let table = writers.into_recovery_table();
+    assert!(is_refused(&table), "release 0.4 would let a descriptor take a write after its error");
+    let mut writers = start(table);
+    (2..=count).for_each(|it| writers.closed(Handle(it)));
+    assert!(!is_refused(&start(writers.into_recovery_table()).into_recovery_table()));
 }
 
 #[test]

@@ -7,11 +7,14 @@
 //! the lock stays.
 //!
 //! The kernel does not say which kind an `fcntl` lock is. So only those of the library are exempt.
+//!
+//! A parent can likewise know of an exit before the primary does. So it asks in the same way before it refuses to
+//! remove a lock file, and the node first takes note of the exits so far.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{Instant, LockOwner, Op, SessionId, Version};
+use emberfs_types::{InodeId, Instant, LockOwner, Op, SessionId, Version};
 
 use super::{Job, Primary};
 use crate::Shared;
@@ -43,16 +46,24 @@ impl Primary {
         let (Op::Lock { lock, wait: false } | Op::TestLock(lock)) = job.request.op else {
             return false;
         };
+        let holder = self.locks.blocking_open_file(job.request.inode, job.session, lock);
+        self.awaits_word(job, job.request.inode, holder, shared)
+    }
+
+    /// Whether a call must wait for a holder's node to confirm its lock on `inode`, or that lock file.
+    pub(super) fn awaits_word(
+        &mut self,
+        job: &Job,
+        inode: InodeId,
+        holder: Option<(SessionId, LockOwner)>,
+        shared: &mut Shared,
+    ) -> bool {
         if shared.version < Version::V3 {
             return false;
         }
-        let (inode, call) = (job.request.inode, (job.session, job.request.request_id));
+        let call = (job.session, job.request.request_id);
         let (earlier, until) = (self.locks.close_checks.0.remove(&call), job.arrived + CHECK_MAX);
-        let Some(holder @ (session, owner)) =
-            self.locks.blocking_open_file(inode, job.session, lock)
-        else {
-            return false;
-        };
+        let Some(holder @ (session, owner)) = holder else { return false };
         let Some((&node, _)) = self.sessions.iter().find(|(_, it)| it.id == session) else {
             return false;
         };

@@ -122,12 +122,7 @@ impl Primary {
 
     /// A handover waits for no ticket, but passes on every record. So an empty one confirms the last opens.
     pub(super) fn confirm_opens_by_record<J: Journal, S>(&mut self, env: &mut Env<'_, J, S>) {
-        if self
-            .unconfirmed
-            .last_open
-            .is_some_and(|it| !env.replicator.is_confirmed(self.volume, it))
-            && self.has_unwanted_room(0, env)
-        {
+        if self.unconfirmed.last_open.is_some() && self.has_unwanted_room(0, env) {
             self.unconfirmed.last_open = None;
             self.append(Edit::default(), None, env);
         }
@@ -205,6 +200,8 @@ impl Primary {
                 .lock_holders
                 .note_trusted(volume, trusted_until(volume, config, env.replicator));
         }
+        // A heartbeat may have confirmed it earlier, but only now have its openers' entries been cleared.
+        self.unconfirmed.last_open.take_if(|it| env.replicator.is_confirmed(volume, *it));
         while let Some(Ahead { reply, .. }) =
             self.unconfirmed.ahead.pop_front_if(|it| env.replicator.is_confirmed(volume, it.ticket))
         {

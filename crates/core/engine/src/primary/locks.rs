@@ -147,6 +147,12 @@ impl Locks {
         waits.insert((job.node, job.request.request_id), LockWait { job, named: None });
     }
 
+    /// A grant that drops the `flock` of a converting owner must be committed before any reply shows it. Unlike
+    /// an unlock, nobody would resend that to the next primary.
+    fn note_grant(&mut self, inode: InodeId, may_drop_another: bool) {
+        self.unrecorded.extend(may_drop_another.then_some(inode));
+    }
+
     /// Takes a call that is to be refused out of its queue.
     fn end_wait(&mut self, token: (NodeId, RequestId)) -> Job {
         let LockWait { job, named } = self.waits.remove(&token).expect("every waiter has its call");
@@ -183,6 +189,8 @@ impl Primary {
         let may_queue = wait
             && lock.mode != LockMode::Unlocked
             && !self.locks.table.is_held_by(inode, job.session, lock.owner);
+        let may_drop_another =
+            lock.mode == LockMode::Exclusive && self.locks.table.has_converting(inode);
         let set = if may_queue && self.awaits_earlier_waits(env.shared.now) {
             Err(Errno::EAGAIN)
         } else {
@@ -200,7 +208,10 @@ impl Primary {
             set => set.map(|_| true),
         };
         match granted {
-            Ok(true) => self.conclude_lock(&job, None, env),
+            Ok(true) => {
+                self.locks.note_grant(inode, may_drop_another);
+                self.conclude_lock(&job, None, env);
+            }
             Ok(false) => self.locks.add_wait(job),
             Err(errno) => self.refuse_lock(&job, errno, env),
         }
@@ -352,7 +363,9 @@ impl Primary {
             {
                 return env.shared.wake_soon();
             }
+            let may_drop_another = self.locks.table.has_converting(inode);
             if let Some((token, ..)) = self.locks.table.grant_next(inode) {
+                self.locks.note_grant(inode, may_drop_another);
                 let wait = self.locks.waits.remove(&token).expect("every waiter has its call");
                 if self.locks.table.has_waiters(inode) {
                     env.shared.outputs.push_back(crate::Output::LockPassed);

@@ -22,7 +22,7 @@ pub(super) enum Wait {
     Replay,
     /// The removal of an abandoned lock file.
     LockFile,
-    /// The holder of a `flock`, to say that it has not closed the file.
+    /// The holder of a `flock`, to say that it has not closed the file, or a lock file's that it lives.
     CloseCheck,
     /// The space of removed files, which the quota still counts.
     Reclamation,

@@ -131,10 +131,11 @@ impl Route {
             Call { caller, file, handle, op: Op::GetAttr, arrival: Arrival::Waiting }
         };
         let mut slots = slots.into_iter();
-        for (KeptLock { inode, owner, taker, handle, is_own, ranges }, slot) in
+        for (KeptLock { inode, owner, taker, handle, is_own, ranges, thread }, slot) in
             kept.locks.into_iter().zip(&mut slots)
         {
-            let call = call_on(inode, taker, Some(handle));
+            let mut call = call_on(inode, taker, Some(handle));
+            call.caller.task = thread.unwrap_or_default();
             writers.track_lock(slot, &call, owner, is_own);
             for (start, end) in ranges {
                 let lock = Lock { owner, mode: LockMode::Exclusive, start, end, pid: taker.pid };

@@ -1394,11 +1394,13 @@ fn a_change_that_a_reload_left_unanswered_lands_on_no_later_one() {
         let unanswered = rig.begin(writer, write("old"));
         rig.reload(D);
         assert_eq!(rig.answer(unanswered), None);
+        let later = rig.begin(Open { pid: holder.pid, ..writer }, write("n"));
         rig.heal();
+        rig.finish(later).unwrap();
         rig.run(LONG);
         rig.call(holder, READ).expect("the reload fenced the holder");
         let reader = rig.open(B, writer.file);
-        assert_eq!(rig.call(reader, READ), Ok(Reply::Data("".into())));
+        assert_eq!(rig.call(reader, READ), Ok(Reply::Data("n".into())));
     }
 }
 

@@ -157,6 +157,25 @@ fn a_provisional_open_outlasts_a_handover_and_a_later_takeover() {
     }
 }
 
+/// J8. In one of these phases, a periodic heartbeat confirms the open before anybody has asked for that.
+#[test]
+fn a_provisional_open_outlasts_a_handover_that_follows_a_heartbeat_at_once() {
+    for phase in 0..100 {
+        let (mut rig, mut owner, _) = guests();
+        rig.deaf_to_map.clear();
+        rig.run(Duration::from_millis(100 + phase));
+        rig.slow_clock = Some(A);
+        rig.run(Duration::from_millis(98));
+        let open = open_provisionally(&mut rig, &mut owner);
+        rig.run(Duration::from_millis(8));
+        rig.hand_over(A, B);
+        rig.run(Duration::from_millis(40));
+        rig.slow_clock = None;
+        rig.run(SECOND / 2);
+        assert!(rig.call(open, append("mail")).is_ok(), "the opener is fenced in phase {phase}");
+    }
+}
+
 #[test]
 fn provisional_opens_are_confirmed_without_a_flush() {
     let (mut rig, ..) = guests();

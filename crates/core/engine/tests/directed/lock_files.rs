@@ -124,6 +124,32 @@ fn nobody_else_can_take_a_lock_file_from_its_live_holder() {
     }
 }
 
+/// Has a lock file's holder exit, and gives the answer to a call that overtakes the news.
+fn overtake_an_exit(op: Op) -> Answer {
+    let mut rig = Rig::new();
+    let holder = make(&mut rig, D, LOCK, 1000);
+    rig.delay(|from, _, message| from == D && message.contains("SetAttr"));
+    rig.exit(holder);
+    let call = rig.begin(process(B, 999), op);
+    rig.run(SHORT / 4);
+    rig.heal();
+    rig.finish(call)
+}
+
+/// `RL6b`.
+#[test]
+fn the_removal_of_a_lock_file_is_not_refused_after_its_holders_exit() {
+    assert_ne!(overtake_an_exit(remove(LOCK)), Err(Errno::EBUSY));
+}
+
+/// `RL6c`.
+#[test]
+#[should_panic(expected = "the file has outlasted its holder")]
+fn known_bug_a_lock_file_is_not_found_after_its_holders_exit() {
+    let answer = overtake_an_exit(Op::Lookup(name(LOCK)));
+    assert_eq!(answer, Err(Errno::ENOENT), "the file has outlasted its holder");
+}
+
 #[test]
 fn a_lock_file_that_has_not_changed_for_long_can_be_removed_once_its_holder_is_fenced() {
     for (node, is_touched) in [(A, false), (D, false), (D, true)] {

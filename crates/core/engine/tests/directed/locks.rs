@@ -764,10 +764,57 @@ fn a_holder_that_locks_again_during_a_takeover_keeps_its_flock() {
     }
 }
 
-/// UF4. The next daemon does not know which thread took a lock.
+/// VL1.
+#[test]
+fn a_reader_whose_upgrade_has_lost_to_a_writer_does_not_get_its_flock_back_in_a_takeover() {
+    use LockMode::{Exclusive, Shared, Unlocked};
+    let flock = |open: Open, mode, wait| {
+        let owner = LockOwner::Flock(open.handle);
+        Op::Lock { lock: Lock { owner, mode, start: 0, end: Lock::END, pid: 0 }, wait }
+    };
+    let mut rig = Rig::new();
+    let upgrader = rig.create(D);
+    let [other, writer] = [D; 2].map(|it| rig.open(it, upgrader.file));
+    for reader in [upgrader, other] {
+        rig.call(reader, flock(reader, Shared, true)).unwrap();
+    }
+    let [wait, upgrade] = [writer, upgrader].map(|it| {
+        let call = rig.begin_mounted(it, flock(it, Exclusive, true));
+        rig.run(SETTLE);
+        call
+    });
+    rig.lose(|from, to, _| [from, to].contains(&A) && ![from, to].contains(&D));
+    rig.begin_mounted(other, flock(other, Unlocked, false));
+    rig.run(SETTLE / 10);
+    assert_eq!(rig.answer(wait), None, "the next primary would not know of the dropped lock");
+    rig.run(5 * SETTLE);
+    rig.interrupt(D, upgrade);
+    rig.run(SETTLE);
+    let has_written = rig.answer(wait) == Some(Ok(Reply::Done));
+    let is_read = rig.call(upgrader, flock(upgrader, Shared, false)).is_ok();
+    assert_ne!(has_written, is_read, "exactly one of them must have the lock");
+}
+
+/// UF4.
+#[test]
+fn a_deadlock_of_single_threads_is_found_at_once_after_a_reload() {
+    assert_deadlock_is_found_at_once(|rig, _| rig.reload(D));
+}
+
+/// UF4. Nothing in the kernel's request says that the owner is a process.
 #[test]
 #[should_panic(expected = "the deadlock lasts")]
-fn known_bug_a_deadlock_of_single_threads_is_found_at_once_after_a_reload() {
+fn known_bug_a_deadlock_of_a_process_is_found_at_once_whichever_thread_took_its_lock() {
+    assert_deadlock_is_found_at_once(|rig, first| {
+        let (owner, mode) = (LockOwner::Range(first.pid.into()), LockMode::Exclusive);
+        let lock = Lock { owner, mode, start: 5, end: 5, pid: 0 };
+        rig.task = emberfs_types::Task::Thread(999);
+        let call = rig.begin_mounted(first, Op::Lock { lock, wait: true });
+        rig.finish(call).unwrap();
+    });
+}
+
+fn assert_deadlock_is_found_at_once(before_waits: impl FnOnce(&mut Rig, Open)) {
     let mut rig = Rig::new();
     let first = rig.create(D);
     let second = rig.open(B, first.file);
@@ -781,7 +828,7 @@ fn known_bug_a_deadlock_of_single_threads_is_found_at_once_after_a_reload() {
     };
     assert_eq!(take(&mut rig, first, 0), Some(Ok(Reply::Done)));
     assert_eq!(take(&mut rig, second, 1), Some(Ok(Reply::Done)));
-    rig.reload(D);
+    before_waits(&mut rig, first);
     assert_eq!(take(&mut rig, first, 1), None);
     assert_eq!(take(&mut rig, second, 0), Some(Err(Errno::EDEADLK)), "the deadlock lasts");
 }
