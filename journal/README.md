@@ -716,4 +716,5 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [LI2d. A handler that forked during the search for a path's mount crashed its child](bugs/li2d-fork-in-the-search-for-a-mount.md)
 - [UF1. A holder that locked again during a takeover lost its `flock`](bugs/uf1-holder-queues-for-its-own-lock.md)
 - [VL1. A `flock` that an upgrade had lost came back in a takeover](bugs/vl1-dropped-flock-comes-back.md)
+- [VL4. Two readers that tried to upgrade a `flock` never got it](bugs/vl4-failed-upgrade-keeps-its-flock.md)
 - [J8. A handover just after a heartbeat fenced a guest's opener](bugs/j8-handover-fences-an-opener.md)

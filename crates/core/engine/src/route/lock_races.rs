@@ -119,6 +119,22 @@ impl Route {
         })
     }
 
+    /// As on Linux, a `flock` that cannot be upgraded is given up. Otherwise two readers that both try would
+    /// never succeed. Any other unanswered call of its owner decides what becomes of the lock.
+    pub(super) fn unlock_after_refusal<L: RecoveryTable>(
+        &self,
+        Pending { call, race, .. }: &Pending,
+        writers: &Writers<L>,
+    ) -> Option<Call> {
+        let Op::Lock { lock, .. } = call.op else { return None };
+        let is_owners = |it: &Pending| matches!(it.call.op, Op::Lock { lock: it, .. } if it.owner == lock.owner);
+        let is_upgrade =
+            matches!((lock.owner, lock.mode), (LockOwner::Flock(_), LockMode::Exclusive))
+                && writers.may_hold_lock(call.file, lock.owner);
+        (is_upgrade && race.is_none() && !self.pending().any(is_owners))
+            .then(|| unlocking(call, lock))
+    }
+
     /// Undoes the grant of a request that has raced, ahead of all that is queued.
     pub(super) fn undo_grant<L: RecoveryTable>(
         &mut self,

@@ -79,6 +79,9 @@ impl Route {
             }
         }
         let (mut undo, mut raced_grant) = (None, None);
+        if answer == Err(Errno::EAGAIN) {
+            undo = self.unlock_after_refusal(&sent.pending, writers);
+        }
         match (&call.op, &answer) {
             (&Op::Lock { lock, wait }, Ok(_)) => match sent.lock.take() {
                 Some(slot) => {
@@ -182,8 +185,8 @@ impl Route {
             Some(lock) => self.undo_grant(pending, lock, writers, shared),
             None => self.finish(pending, answer, writers, shared),
         }
-        if let Some(disown) = undo {
-            self.submit(None, disown, PageCacheRole::Bypassed, writers, shared);
+        if let Some(undo) = undo {
+            self.submit(None, undo, PageCacheRole::Bypassed, writers, shared);
         }
         self.report_orphans(writers, shared);
         self.send_queued(writers, shared);

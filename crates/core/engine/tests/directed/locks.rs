@@ -764,6 +764,31 @@ fn a_holder_that_locks_again_during_a_takeover_keeps_its_flock() {
     }
 }
 
+/// VL4.
+#[test]
+fn the_second_of_two_readers_that_try_to_upgrade_a_flock_succeeds() {
+    let flock = |open: Open, mode, wait| {
+        let owner = LockOwner::Flock(open.handle);
+        Op::Lock { lock: Lock { owner, mode, start: 0, end: Lock::END, pid: 0 }, wait }
+    };
+    for (node, waits) in [(A, false), (D, false), (D, true)] {
+        let mut rig = Rig::new();
+        let first = rig.create(node);
+        let second = rig.open(B, first.file);
+        for reader in [first, second] {
+            rig.call(reader, flock(reader, LockMode::Shared, false)).unwrap();
+        }
+        let upgrade = rig.begin_mounted(first, flock(first, LockMode::Exclusive, waits));
+        if waits {
+            rig.run(SETTLE);
+            rig.interrupt(node, upgrade);
+        }
+        assert_eq!(rig.finish(upgrade), Err(if waits { Errno::EINTR } else { Errno::EAGAIN }));
+        rig.call(second, flock(second, LockMode::Exclusive, false)).unwrap();
+        assert_eq!(rig.call(first, flock(first, LockMode::Shared, false)), Err(Errno::EAGAIN));
+    }
+}
+
 /// VL1.
 #[test]
 fn a_reader_whose_upgrade_has_lost_to_a_writer_does_not_get_its_flock_back_in_a_takeover() {
