@@ -10,6 +10,7 @@ Right, for each variant:
   appends  After children have appended through an inherited descriptor, its offset is the end of the file.
   tell     An `fsync` covers all bytes before an offset that `lseek` has given, while another thread writes.
   sendfile A handler that runs once a pipe has the data finds the source's offset advanced, and can set it.
+  socket   So does one that interrupts a `sendfile` to a full socket, with or without `SA_RESTART`.
   poll     `poll` gives `POLLNVAL` for each number that the program has not opened.
   flags    A directory has the same flags after its upgrade.
   ofd      `lockf` with `F_TEST` finds the process's own open-file-description lock. Its control uses tmpfs.

@@ -47,6 +47,7 @@ mod nesting;
 mod open_file;
 mod paths;
 mod process;
+mod sending;
 mod settings;
 mod shard_hints;
 mod streams;
@@ -84,6 +85,7 @@ pub mod calls {
         At, access, is_mount, link, mkdir, open, readlink, remove, rename, set_attributes, stat,
         symlink,
     };
+    pub use crate::sending::Sending;
     pub use crate::settings::{
         before_thread_changes, changes_are_reported, credentials_changed, leave_paths_to_kernel,
         umask_changed, use_real_descriptors,

@@ -9,8 +9,10 @@ use std::mem::{self, ManuallyDrop};
 use std::ops::{Deref, DerefMut};
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::ptr;
+use std::time::Duration;
 
 use emberfs_shm::SyncProbe;
+use emberfs_types::Errno;
 use rustix::io::{DupFlags, fcntl_getfd};
 use rustix::ioctl::{NoArg, ioctl};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
@@ -173,6 +175,47 @@ impl BlockedSignals {
     }
 }
 
+impl BlockedSignals {
+    /// The signals that the program itself has not blocked.
+    pub fn program_takes(&self) -> impl Iterator<Item = c_int> {
+        // SAFETY: the set is a valid one.
+        (1..=libc::SIGRTMAX()).filter(|&it| unsafe { libc::sigismember(&raw const self.0, it) } == 0)
+    }
+
+    /// Waits until a descriptor can be written, and returns false after `limit`. Meanwhile it lets in the program's
+    /// signals, except those that are `held`. It gives `EINTR` once a handler has run, and is a cancellation point.
+    pub fn wait(
+        &self,
+        fd: Option<BorrowedFd>,
+        limit: Option<Duration>,
+        held: fn(c_int) -> bool,
+    ) -> Result<bool, Errno> {
+        unsafe extern "C-unwind" {
+            fn ppoll(
+                fds: &mut libc::pollfd,
+                count: libc::nfds_t,
+                limit: Option<&libc::timespec>,
+                mask: &libc::sigset_t,
+            ) -> c_int;
+        }
+        let (fd, mut mask) = (fd.map_or(-1, |it| it.as_raw_fd()), self.0);
+        for signal in self.program_takes().filter(|&it| held(it)) {
+            // SAFETY: the set is a valid one.
+            unsafe { libc::sigaddset(&raw mut mask, signal) };
+        }
+        let limit = limit.map(|it| libc::timespec {
+            tv_sec: it.as_secs().cast_signed(),
+            tv_nsec: it.subsec_nanos().into(),
+        });
+        let polled = &mut libc::pollfd { fd, events: libc::POLLOUT, revents: 0 };
+        // SAFETY: the call gets references to these locals, and the count is right.
+        match unsafe { ppoll(polled, 1, limit.as_ref(), &mask) } {
+            -1 => Err(Errno(errno())),
+            ready => Ok(ready > 0),
+        }
+    }
+}
+
 impl Drop for BlockedSignals {
     fn drop(&mut self) {
         // SAFETY: the set is one that the kernel gave, and the address is this thread's own `errno`.
@@ -248,11 +291,21 @@ fn is_ignored(signal: c_int) -> bool {
     handler == libc::SIG_IGN || (handler == libc::SIG_DFL && is_harmless)
 }
 
-/// Whether a signal makes a wait for a lock fail with `EINTR`. After any other, the wait begins again.
-pub fn interrupts(signal: c_int) -> bool {
+/// Whether a signal's handler has `SA_RESTART`, if there is one.
+fn has_restart_flag(signal: c_int) -> Option<bool> {
     let action = action_of(signal);
-    ![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction)
-        && action.sa_flags & libc::SA_RESTART == 0
+    (![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction))
+        .then_some(action.sa_flags & libc::SA_RESTART != 0)
+}
+
+/// Whether a signal makes a wait fail with `EINTR`. After any other, the wait begins again.
+pub fn interrupts(signal: c_int) -> bool {
+    has_restart_flag(signal) == Some(false)
+}
+
+/// Whether a signal has a handler, after which a wait begins again.
+pub fn restarts(signal: c_int) -> bool {
+    has_restart_flag(signal) == Some(true)
 }
 
 /// `F_SETLK`, from the first to the last byte of `range`.
@@ -327,7 +380,7 @@ impl Drop for PrivateMemory {
 }
 
 /// Sleeps for the whole of a pause, whatever signals are handled meanwhile.
-pub fn sleep(pause: std::time::Duration) {
+pub fn sleep(pause: Duration) {
     use rustix::thread::{NanosleepRelativeResult, nanosleep};
     let mut left = pause.try_into().expect("a pause is short");
     while let NanosleepRelativeResult::Interrupted(rest) = nanosleep(&left) {

@@ -136,6 +136,42 @@ impl End {
     }
 }
 
+/// Copies from a descriptor's own offset to a target that can keep us waiting. The offset is up to date whenever a
+/// handler runs, and once one has run, the call sends only if it begins afresh. `None` if the target cannot be written so.
+unsafe fn stream(from: End, to: End, (buffer, step): (*mut u8, usize), len: usize, target: FileType) -> Served<usize> {
+    let (sending, mut done) = (calls::Sending::to(descriptor(to.fd)?), 0);
+    let mut send_all = || 'step: loop {
+        let (start, wanted) = (unsafe { from.position() }, step.min(len - done));
+        let found = checked(unsafe { libc::pread(from.fd, buffer.cast(), wanted, start) })?;
+        let (data, mut written) = (unsafe { std::slice::from_raw_parts(buffer, found) }, 0);
+        while written < found {
+            match sending.write(&data[written..]) {
+                Ok(0) => return Ok(()),
+                Ok(more) => {
+                    (written, done) = (written + more, done + more);
+                    unsafe { from.move_to(start, written) };
+                }
+                // The kernel never waits for a pipe that has taken something.
+                Err(Errno::EAGAIN) if done > 0 && target == FileType::Fifo => return Ok(()),
+                Err(Errno::EAGAIN) if done > 0 => sending.wait(true)?,
+                Err(Errno::EAGAIN) => {
+                    sending.wait(false)?;
+                    continue 'step;
+                }
+                Err(errno) => return Err(errno),
+            }
+        }
+        if found < wanted || done == len || sending.is_interrupted() {
+            return Ok(());
+        }
+    };
+    match send_all() {
+        Err(Errno(libc::EOPNOTSUPP)) if done == 0 => None,
+        Err(errno) if done == 0 => Some(Err(errno)),
+        _ => Some(Ok(done)),
+    }
+}
+
 /// How much a pipe takes without making its writer wait, in whole pages.
 fn room_in_pipe(fd: c_int) -> usize {
     let (page, mut used) = (libc::PIPE_BUF, 0);
@@ -171,6 +207,9 @@ unsafe fn copy(from: End, to: End, mut len: usize, waits: bool) -> Served<usize>
         Err(errno) => return Some(Err(errno)),
     };
     let buffer: *mut u8 = mapping.as_ref().map_or(on_stack.as_mut_ptr().cast(), |it| it.0.cast());
+    if target != FileType::RegularFile && from.offset.is_null() {
+        return unsafe { stream(from, to, (buffer, step), len, target) };
+    }
     let mut done = 0;
     while done < len {
         let wanted = step.min(len - done);
