@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{InodeId, Instant, WatchEvent};
+use emberfs_types::{Answer, InodeId, Instant, Kind, Op, PageCacheRole, Reply, WatchEvent};
 use serde::{Deserialize, Serialize};
 
 use crate::message::Attempt;
@@ -24,6 +24,13 @@ pub(crate) const RESEND: Duration = Duration::from_millis(200);
 /// In an update that adds more watches, as after a takeover, a directory's age leaves out the writes to its files.
 /// Those are known only roughly, and would make every rescan urgent. Each watch gets at least a routine one instead.
 pub const FEW_WATCHES: usize = 32;
+
+/// Whether a call gives a kernel a file that the library has opened. That kernel may know the file only by a
+/// reserved name, and would raise its events there. So the primary must see the call, and no lease answers it.
+pub(crate) fn is_upgrade(op: &Op, role: PageCacheRole, answer: &Answer) -> bool {
+    matches!((op, role, answer), (Op::GetAttr, PageCacheRole::Cached, Ok(Reply::Found(_, file)))
+        if file.kind == Kind::File)
+}
 
 /// From a watching node. It opens the subscription, keeps it alive, and acknowledges events.
 #[derive(Clone, Debug, Serialize, Deserialize)]

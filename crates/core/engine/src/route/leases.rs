@@ -44,6 +44,9 @@ impl Route {
             return None;
         }
         let answer = self.cache.answer(call, shared.now)?;
+        if crate::watching::is_upgrade(&call.op, role, &answer) {
+            return None;
+        }
         shared.counters.lease_hits += 1;
         Some(answer)
     }

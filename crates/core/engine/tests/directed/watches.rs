@@ -338,6 +338,22 @@ fn a_kernel_is_told_of_its_own_write_to_a_file_that_it_may_have_under_an_old_nam
     }
 }
 
+/// UL1b.
+#[test]
+fn a_kernel_is_told_of_its_own_write_to_a_file_that_it_has_taken_over_from_the_library() {
+    for node in [A, D] {
+        let rig = &mut Rig::new();
+        let top = watch_top(rig, node, node);
+        let file = Open { handle: rig.new_handle(), ..make(rig, top, "mail") };
+        rig.call(file, Op::Open { access: 6 }).unwrap();
+        heard(rig, node);
+        rig.call(file, Op::GetAttr).unwrap();
+        rig.call_as(Cached, file, Op::GetAttr).unwrap();
+        rig.call_as(Uncached, file, write("news")).unwrap();
+        assert_eq!(heard(rig, node), [written("mail")]);
+    }
+}
+
 #[test]
 fn a_kernels_change_that_fails_but_is_made_gives_its_node_a_rescan() {
     let rig = &mut Rig::new();
