@@ -110,6 +110,28 @@ impl Mounts {
         });
     }
 
+    /// Gives what ends the watches on the mounts so far, if the last of those has not told them of its end.
+    /// That can wait for other processes.
+    pub fn watch_ender(&self) -> Option<impl FnOnce() + Send + use<>> {
+        let ended = Self { runtime_dir: self.runtime_dir.clone(), all: self.all.clone() };
+        emberfs_fuse::take_untold_watches(&self.runtime_dir).then_some(move || ended.end_watches())
+    }
+
+    fn end_watches(&self) {
+        let (own, devices) = (std::process::id(), Vec::from_iter(self.all.iter().map(|it| it.1)));
+        // The node's next mount may have been given one of these numbers.
+        let Ok(Self { all: latest, .. }) = Self::load(&self.runtime_dir) else { return };
+        let reused = latest.last().filter(|it| !self.all.contains(it)).map(|it| it.1);
+        for pid in pids().into_iter().flatten() {
+            let is_dead = |device| {
+                Some(device) != reused
+                    && self.may_be_ours(pid, device)
+                    && self.may_be_ours(own, device)
+            };
+            _ = emberfs_fuse::end_watches(pid, &devices, is_dead);
+        }
+    }
+
     /// False if a process sees that a device number has since gone to another file system.
     fn may_be_ours(&self, pid: u32, device: u64) -> bool {
         let Ok(table) = fs::File::open(format!("/proc/{pid}/mountinfo")) else { return true };

@@ -7,7 +7,8 @@ forked: the process that added the watch exits at once, and another keeps the de
   Two seconds later node 2 writes. Control: the first process lives for a second.
 restarted: node 3 is restarted while a process there has its working directory on the mount. Node 2 then writes.
   Control: nobody is inside the mount, and the watch gets `IN_UNMOUNT`.
-killed: the same, but all of the node's processes are killed at once.
+killed: the same, but all of the node's processes are killed at once. No call can raise an event then, so `IN_IGNORED` is right too.
+  A watch outside the mount must go on.
 Right ("inotify reports the changes of every machine"): the watch gets `IN_MODIFY`, a rescan or `IN_UNMOUNT` within 8 s.
 """
 
@@ -43,7 +44,8 @@ def case():
     cluster = Dev()
     cluster.allow_reloads(3)
     cluster.volume("v")
-    near, far, watcher = f"{cluster.mount(3)}/v", f"{cluster.mount(2)}/v", Watcher()
+    near, far, watcher, other = f"{cluster.mount(3)}/v", f"{cluster.mount(2)}/v", Watcher(), Watcher()
+    signs = ("MODIFY", "UNMOUNT") + ("IGNORED",) * (VARIANT == "killed")
     os.mkdir(f"{far}/old"), os.mkdir(f"{far}/watched")
     if VARIANT == "forked":
         file = os.open(f"{far}/watched/file", os.O_WRONLY | os.O_CREAT)
@@ -56,6 +58,7 @@ def case():
         file, bystander = os.open(f"{far}/watched/file", os.O_WRONLY | os.O_CREAT), Process()
         bystander.must(f"os.chdir('{WORK if CONTROL else near}')")
         watcher.watch(f"{near}/watched")
+        os.mkdir(f"{WORK}/local"), other.watch(f"{WORK}/local")
         time.sleep(3)
         watcher.events(0.1)
         kill_and_start(cluster) if VARIANT == "killed" else cluster.allow_reloads(3)
@@ -69,10 +72,11 @@ def case():
     os.write(file, b"news"), os.fsync(file)
     is_told = eventually(
         lambda: events.extend(watcher.events(0.5))
-        or any(it[0] != "old" and it[1] in ("MODIFY", "UNMOUNT") for it in events),
+        or any(it[0] != "old" and it[1] in signs for it in events),
         8,
     )
-    return is_told, f"after the write the events are {events}"
+    wrong = other.events(0.1)
+    return is_told and not wrong, f"after the write the events are {events}, and outside the mount {wrong}"
 
 
 main(case)

@@ -266,7 +266,7 @@ fn watched_by(pid: u32, device: u64) -> io::Result<Option<FxHashSet<FileId>>> {
     Ok((!descriptors.is_empty()).then_some(files))
 }
 
-fn inotify_descriptors(pid: u32) -> io::Result<Vec<String>> {
+pub(super) fn inotify_descriptors(pid: u32) -> io::Result<Vec<String>> {
     let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
     let mut dir = Dir::new(rustix::fs::open(format!("/proc/{pid}/fd"), flags, Mode::empty())?)?;
     let (mut found, mut has_any) = (Vec::new(), false);
@@ -282,12 +282,14 @@ fn inotify_descriptors(pid: u32) -> io::Result<Vec<String>> {
     has_any.then_some(found).ok_or_else(|| io::ErrorKind::NotFound.into())
 }
 
+/// A number in the line that `/proc` has for a watch.
+pub(super) fn watch_field(line: &str, name: &str) -> Option<u64> {
+    let digits = line.strip_prefix("inotify ")?.split(' ').find_map(|it| it.strip_prefix(name))?;
+    u64::from_str_radix(digits, 16).ok()
+}
+
 fn parse_watch(line: &str, device: u64) -> Option<FileId> {
-    let field = |name| {
-        let digits =
-            line.strip_prefix("inotify ")?.split(' ').find_map(|it| it.strip_prefix(name))?;
-        u64::from_str_radix(digits, 16).ok()
-    };
+    let field = |name| watch_field(line, name);
     (field("sdev:")? == device).then_some(FileId::from_number(field("ino:")?))
 }
 

@@ -5,6 +5,7 @@
 //! The attributes that it invents mislead nobody, since every later request fails.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -20,20 +21,21 @@ use crate::device::Device;
 use crate::encode::ReplyKind;
 use crate::page_cache::POISONED_SIZE;
 
-/// A restart's outage grows by the time that the rescans take, so any that are left after this long are dropped.
+/// A restart's outage grows by the time that the rescans take, so the watches that are left after this long are [ended](super::dead_watches).
 const RAISING_MAX: Duration = Duration::from_secs(1);
 /// With several, the thread that answers need not sleep between requests.
 const THREADS: usize = 8;
 
-/// Raises the rescans. Another thread must [`answer`] meanwhile.
-pub fn raise(files: &[FileId], mount: &Path) {
-    let until = now() + RAISING_MAX;
+/// Raises the rescans, and returns whether it has tried them all. Another thread must [`answer`] meanwhile.
+pub fn raise(files: &[FileId], mount: &Path) -> bool {
+    let (until, tried) = (now() + RAISING_MAX, AtomicUsize::new(0));
     // The path is used only once, since it leads to a new mount once the next supervisor has started.
     let raise_all = |files: &[FileId]| {
         let Ok(mut echo) = Echo::enter(mount, files[0].volume) else { return };
         for file in files.iter().take_while(|_| now() < until) {
             echo.volume = file.volume;
             _ = echo.raise(&WatchEvent::Rescan { inode: file.inode, is_urgent: true });
+            tried.fetch_add(1, Relaxed);
         }
     };
     thread::scope(|scope| {
@@ -41,6 +43,7 @@ pub fn raise(files: &[FileId], mount: &Path) {
             _ = thread::Builder::new().name("echo".into()).spawn_scoped(scope, || raise_all(part));
         }
     });
+    tried.into_inner() == files.len()
 }
 
 /// Answers a request if it is part of an echo, and returns whether it did.

@@ -11,6 +11,7 @@
 //!   is a *phantom*, whose dentry the next lookup of that name replaces.
 //! - The notifier's requests are known by their group, so a new daemon can answer those that are resent.
 
+pub mod dead_watches;
 pub mod finder;
 pub mod last_rescan;
 pub mod notifier;

@@ -20,6 +20,16 @@ impl WatchList {
         bytes.as_chunks().0.iter().map(|&it| FileId::from_number(u64::from_le_bytes(it))).collect()
     }
 
+    /// Gives what empties the present list, once its watches have been told. The next mount's list is another file.
+    pub fn emptier(&self) -> impl FnOnce() + use<> {
+        let list = File::options().write(true).open(&self.0);
+        || _ = list.and_then(|it| it.set_len(0))
+    }
+
+    pub fn remove(&self) {
+        _ = fs::remove_file(&self.0);
+    }
+
     pub fn add(&self, file: FileId) {
         self.report(append(&self.0, [&file].into_iter()));
     }
