@@ -27,8 +27,10 @@ use serde::{Deserialize, Serialize};
 
 pub const TAIL: usize = 0;
 pub const GENERATION: usize = 8;
-/// Zero until a library has accepted the handshake. That of release 0.3 never sets it.
+/// Zero until a library has accepted the handshake. That of release 0.3 never sets it, and that of 0.4 sets it to 1.
 pub const ATTACHED: usize = 16;
+/// Its value for a library that opens its exit guard before a change by path.
+pub const GUARDS_PATHS: u64 = 2;
 /// The nanoseconds that the process waited for its last fsync, until the node has read them.
 pub const SYNC_TIME: usize = 24;
 /// Zero until the process has an exit guard. The node sets it for a library of release 0.4 or earlier.

@@ -69,7 +69,7 @@ impl Sender {
     pub fn map(file: BorrowedFd) -> io::Result<Self> {
         let access = ProtFlags::READ | ProtFlags::WRITE;
         let memory = Memory::map(file, LOG_BYTES, access, MapFlags::empty())?;
-        memory.u64(ATTACHED).store(1, Relaxed);
+        memory.u64(ATTACHED).store(layout::GUARDS_PATHS, Relaxed);
         Ok(Self { memory, turn: Mutex::new(0), slots: AtomicU8::new(0), retired: AtomicU8::new(0) })
     }
 

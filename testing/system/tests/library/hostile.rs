@@ -223,6 +223,21 @@ fn a_process_whose_exit_would_not_wait_for_a_change_cannot_begin_one() {
     });
 }
 
+/// UL3.
+#[test]
+fn a_library_of_release_0_4_gets_no_lazy_directory() {
+    const ATTACHED: u64 = 16;
+    check_alone(|cluster| {
+        let liar = Liar::connect(&Scene::set(cluster));
+        let call = PathCall::Open { flags: libc::O_RDONLY, mode: 0 };
+        let open = |path: &[u8]| liar.ask(on_path(Start::Mount, call, 0), path);
+        assert!(matches!(open(b"/\0"), Outcome::Opened { .. }));
+        rustix::io::pwrite(&liar.log, &1_u64.to_ne_bytes(), ATTACHED).unwrap();
+        assert_eq!(open(b"/\0"), Outcome::Declined);
+        assert!(matches!(open(b"/notice\0"), Outcome::Opened { .. }));
+    });
+}
+
 #[test]
 fn writes_that_are_logged_without_a_permit_do_not_pass_a_quota() {
     check_alone(|cluster| {
