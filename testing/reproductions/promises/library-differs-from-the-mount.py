@@ -1,7 +1,7 @@
 #!/usr/bin/python3 -B
 """library-differs-from-the-mount.py BINARIES NEW_SCRATCH_DIRECTORY CASE...
 
-No fault. Calls through libc must do under the library what they do on the mount. The cases are link, socket, stack, stopped, stopped-holder, below-link, o-path, empty-path, access and not-a-socket."""
+No fault. Calls through libc must do under the library what they do on the mount. The cases are link, socket, stack, stopped, stopped-holder, below-link, o-path, empty-path, access, changes, wrong-file and not-a-socket."""
 import sys
 
 from small_cluster import *
@@ -63,6 +63,23 @@ assert not ctypes.CDLL(None).statx(AT_FDCWD, (here + "/link").encode(), AT_EMPTY
     "access": """
 os.chmod(here + "/file", 0o644), os.symlink(f"/dev/fd/{os.open(here + '/file', os.O_RDONLY)}", here + "/link")
 assert not os.access(here + "/link", os.X_OK)""",
+    "changes": """
+def link():
+    fd = os.open(here + "/file", os.O_RDONLY)
+    os.symlink(f"/dev/fd/{fd}", f"{here}/{fd}")
+    return f"{here}/{fd}"
+os.chmod(link(), 0o640), os.chown(link(), 7, 8), os.truncate(link(), 2), os.utime(link(), (1, 9)), os.setxattr(link(), "user.a", b"b")
+found = os.stat(there + "/file")
+assert (found.st_mode & 0o777, found.st_uid, found.st_size, found.st_mtime) == (0o640, 7, 2, 9)
+assert os.listxattr(link()) == ["user.a"] and os.getxattr(link(), "user.a") == b"b" and os.statvfs(link()).f_blocks
+watcher = ctypes.CDLL(None).inotify_init()
+watches = {ctypes.CDLL(None).inotify_add_watch(watcher, it.encode(), 2) for it in (link(), here + "/file")}
+assert len(watches) == 1 and min(watches) > 0""",
+    "wrong-file": """
+os.symlink(f"/dev/fd/{fd}", here + "/link")
+libc = ctypes.CDLL(None)
+libc.realpath.restype = ctypes.c_char_p
+assert libc.realpath((here + "/link").encode(), None) in (None, (here + "/file").encode())""",
     "not-a-socket": """
 assert ctypes.CDLL(None, use_errno=True).sendto(fd, b"x", 1, 0, None, 0) < 0 and ctypes.get_errno() == errno.ENOTSOCK""",
 }

@@ -11,7 +11,7 @@
 use std::hash::BuildHasher;
 use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicI32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 
 use rustc_hash::FxBuildHasher;
 use rustix::fs::{Statx, makedev};
@@ -41,6 +41,11 @@ pub static LOCK_OWNERS: [Hidden; CHANNELS_MAX] = [const { Hidden::none() }; _];
 
 /// None has ever had a lower number.
 static LOWEST: AtomicI32 = AtomicI32::new(RawFd::MAX);
+/// Each has always had a lower number.
+static END: AtomicI32 = AtomicI32::new(0);
+/// A bit for each number that they must [avoid].
+static AVOIDED: [AtomicU64; 1 << 10] = [const { AtomicU64::new(0) }; _];
+static AVOIDS_ANY: AtomicBool = AtomicBool::new(false);
 
 /// The place for one descriptor. Like the descriptor itself, it outlasts a fork. It holds zero, or the
 /// [`identity`] above one more than the number.
@@ -68,7 +73,17 @@ fn verified_file(bits: u64) -> Option<Statx> {
 
 fn copy_to_high_number(fd: BorrowedFd) -> Option<OwnedFd> {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    fcntl_dupfd_cloexec(fd, FIRST_NUMBER.min(limit / 4 * 3) as i32).ok()
+    let mut first = FIRST_NUMBER.min(limit / 4 * 3) as i32;
+    let is_avoided = |fd| avoided_bit(fd).is_some_and(|(word, bit)| word.load(SeqCst) & bit != 0);
+    if AVOIDS_ANY.load(SeqCst) {
+        first = (first..RawFd::MAX).find(|&it| !is_avoided(it) && !sys::is_open(it))?;
+    }
+    fcntl_dupfd_cloexec(fd, first).ok()
+}
+
+fn avoided_bit(fd: RawFd) -> Option<(&'static AtomicU64, u64)> {
+    let fd = usize::try_from(fd).ok()?;
+    Some((AVOIDED.get(fd / 64)?, 1 << (fd % 64)))
 }
 
 impl Hidden {
@@ -118,6 +133,7 @@ impl Hidden {
         let (identity, copy) = (identity(&cached_stat(fd)?), copy_to_high_number(fd)?);
         forget(copy.as_raw_fd());
         LOWEST.fetch_min(copy.as_raw_fd(), SeqCst);
+        END.fetch_max(copy.as_raw_fd() + 1, SeqCst);
         self.0.store(identity << 32 | u64::from(copy.into_raw_fd().cast_unsigned() + 1), SeqCst);
         Some(())
     }
@@ -133,7 +149,8 @@ impl Hidden {
 }
 
 fn recorded_at(fd: RawFd) -> Option<&'static Hidden> {
-    (fd >= LOWEST.load(SeqCst))
+    (LOWEST.load(SeqCst)..END.load(SeqCst))
+        .contains(&fd)
         .then(|| all().find(|it| number_in(it.0.load(SeqCst)) == Some(fd)))?
 }
 
@@ -145,6 +162,11 @@ pub fn is_hidden(fd: RawFd) -> bool {
 
 fn is_ours(fd: RawFd) -> bool {
     recorded_at(fd).is_some_and(|hidden| hidden.number() == Some(fd))
+}
+
+/// A number that is above all of the library's, and within the kernel's table of descriptors. Zero if it has had none.
+pub fn hidden_end() -> RawFd {
+    END.load(SeqCst)
 }
 
 /// The lowest of the library's numbers from `first` on.
@@ -171,6 +193,15 @@ pub fn vacate(fd: RawFd) {
             recorded_at(fd).map(Hidden::close);
         }
         None => {}
+    }
+}
+
+/// Keeps the library off a number that the program has not opened, and that a child will use where no hook runs.
+pub fn avoid(fd: RawFd) {
+    if is_ours(fd) || (fd > 2 && !sys::is_open(fd)) {
+        AVOIDS_ANY.store(true, SeqCst);
+        avoided_bit(fd).inspect(|(word, bit)| _ = word.fetch_or(*bit, SeqCst));
+        vacate(fd);
     }
 }
 

@@ -73,7 +73,7 @@ pub mod calls {
         is_lazy_directory, leave_to_kernel, set_close_on_exec, set_flags, was_created,
     };
     pub use crate::directory::read_entries;
-    pub use crate::hidden::{is_hidden, vacate};
+    pub use crate::hidden::{avoid, hidden_end, is_hidden, vacate};
     pub use crate::io::{
         allocate, fstat, is_on_mount, offset, read, refresh, seek, sync, truncate, write, write_as,
     };
@@ -95,8 +95,9 @@ pub mod calls {
     pub use crate::sys::{uncancelled, uninterrupted};
     pub use crate::upgrade::{
         before_child, before_credentials_change, before_exec, before_exit, before_thread,
-        before_vfork, has_lazy_files, placeholders_end, setting_descriptor_limit, upgrade,
-        upgrade_all, upgrade_directories, upgrade_path, upgrade_to_write,
+        before_vfork, has_lazy_files, leads_to_placeholder, placeholders_end,
+        setting_descriptor_limit, upgrade, upgrade_all, upgrade_directories, upgrade_path,
+        upgrade_to_write,
     };
     pub use crate::watching::note_watch;
 }

@@ -32,7 +32,8 @@ impl<'a> Sending<'a> {
 
     /// Writes what fits now. Gives `EOPNOTSUPP` for a target that has no such write, as a terminal or a named pipe.
     pub fn write(&self, data: &[u8]) -> Result<usize, Errno> {
-        pwritev2(self.target, &[IoSlice::new(data)], u64::MAX, ReadWriteFlags::NOWAIT).map_err(errno)
+        pwritev2(self.target, &[IoSlice::new(data)], u64::MAX, ReadWriteFlags::NOWAIT)
+            .map_err(errno)
     }
 
     /// Runs the handlers of the signals that have come, and returns whether there were any.

@@ -179,7 +179,8 @@ impl BlockedSignals {
     /// The signals that the program itself has not blocked.
     pub fn program_takes(&self) -> impl Iterator<Item = c_int> {
         // SAFETY: the set is a valid one.
-        (1..=libc::SIGRTMAX()).filter(|&it| unsafe { libc::sigismember(&raw const self.0, it) } == 0)
+        (1..=libc::SIGRTMAX())
+            .filter(|&it| unsafe { libc::sigismember(&raw const self.0, it) } == 0)
     }
 
     /// Waits until a descriptor can be written, and returns false after `limit`. Meanwhile it lets in the program's

@@ -19,7 +19,7 @@ use rustix::io::{Errno as Raw, FdFlags, fcntl_getfd};
 use crate::connection::{Retry, conclude};
 use crate::descriptors::{self, is_placeholder, replace};
 use crate::file_lock::{Locked, lock_file};
-use crate::hidden::{SPARE, is_hidden};
+use crate::hidden::{SPARE, TEMPLATE, is_hidden};
 use crate::mounts::ShortPath;
 use crate::paths::At;
 use crate::process::Process;
@@ -84,6 +84,17 @@ pub fn upgrade_path(At(dir, path): At) -> Result<(), Errno> {
         upgrade_all();
     }
     Ok(())
+}
+
+/// Whether a path ends at a placeholder, by way of a symbolic link to `/proc/self/fd`.
+/// This walks the path as an upgrade would, and so uses up no fence's error.
+pub fn leads_to_placeholder(dir: BorrowedFd, path: &CStr) -> bool {
+    let _signals = BlockedSignals::for_upgrade();
+    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT;
+    statx(dir, path, flags, StatxFlags::TYPE).is_ok_and(|it| {
+        u32::from(it.stx_mode) & libc::S_IFMT == libc::S_IFLNK
+            && TEMPLATE.is_on(rustix::fs::makedev(it.stx_dev_major, it.stx_dev_minor))
+    })
 }
 
 /// Upgrades every descriptor. Those that fail stay lazy, and a child that

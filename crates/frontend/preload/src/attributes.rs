@@ -7,7 +7,7 @@ use emberfs_client::calls::{self, At, Attributes};
 use emberfs_types::{SetTime, Timestamp};
 use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW, gid_t, mode_t, timespec, timeval, uid_t, utimbuf};
 
-use crate::hook::{at, descriptor, hook, is_plausible, status};
+use crate::hook::{Followed, at, descriptor, hook, is_plausible, status};
 
 type Path = *const c_char;
 
@@ -28,11 +28,11 @@ fn mode(mode: mode_t) -> Attributes {
     Attributes { mode: Some(mode as u16 & 0o7777), ..Attributes::default() }
 }
 
-hook!(chmod(path: Path, new: mode_t) -> c_int, needs [(AT_FDCWD, path)],
+hook!(chmod(path: Path, new: mode_t) -> c_int, needs [Followed::here(path)],
     |next| status(|| set_at(AT_FDCWD, path, 0, Some(mode(new))), next));
 hook!(lchmod(path: Path, new: mode_t) -> c_int, needs [(AT_FDCWD, path)],
     |next| status(|| set_at(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, Some(mode(new))), next));
-hook!(fchmodat(dir: c_int, path: Path, new: mode_t, flags: c_int) -> c_int, needs [(dir, path)],
+hook!(fchmodat(dir: c_int, path: Path, new: mode_t, flags: c_int) -> c_int, needs [Followed(dir, path, flags)],
     |next| status(|| set_at(dir, path, flags, Some(mode(new))), next));
 hook!(fchmod(fd: c_int, new: mode_t) -> c_int, needs [fd],
     |next| status(|| set_on(fd, Some(mode(new))), next));
@@ -43,11 +43,11 @@ fn owner(uid: uid_t, gid: gid_t) -> Attributes {
     Attributes { uid, gid, ..Attributes::default() }
 }
 
-hook!(chown(path: Path, uid: uid_t, gid: gid_t) -> c_int, needs [(AT_FDCWD, path)],
+hook!(chown(path: Path, uid: uid_t, gid: gid_t) -> c_int, needs [Followed::here(path)],
     |next| status(|| set_at(AT_FDCWD, path, 0, Some(owner(uid, gid))), next));
 hook!(lchown(path: Path, uid: uid_t, gid: gid_t) -> c_int, needs [(AT_FDCWD, path)],
     |next| status(|| set_at(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, Some(owner(uid, gid))), next));
-hook!(fchownat(dir: c_int, path: Path, uid: uid_t, gid: gid_t, flags: c_int) -> c_int, needs [(dir, path)],
+hook!(fchownat(dir: c_int, path: Path, uid: uid_t, gid: gid_t, flags: c_int) -> c_int, needs [Followed(dir, path, flags)],
     |next| status(|| set_at(dir, path, flags, Some(owner(uid, gid))), next));
 hook!(fchown(fd: c_int, uid: uid_t, gid: gid_t) -> c_int, needs [fd],
     |next| status(|| set_on(fd, Some(owner(uid, gid))), next));
@@ -87,13 +87,13 @@ unsafe fn micros(pair: *const [timeval; 2]) -> Option<Attributes> {
     unsafe { times(pair, split) }
 }
 
-hook!(utime(path: Path, new: *const utimbuf) -> c_int, needs [(AT_FDCWD, path)],
+hook!(utime(path: Path, new: *const utimbuf) -> c_int, needs [Followed::here(path)],
     |next| status(|| set_at(AT_FDCWD, path, 0, times(new.cast(), |time| Some((time, 0)))), next));
-hook!(utimes(path: Path, new: *const [timeval; 2]) -> c_int, needs [(AT_FDCWD, path)],
+hook!(utimes(path: Path, new: *const [timeval; 2]) -> c_int, needs [Followed::here(path)],
     |next| status(|| set_at(AT_FDCWD, path, 0, micros(new)), next));
 hook!(lutimes(path: Path, new: *const [timeval; 2]) -> c_int, needs [(AT_FDCWD, path)],
     |next| status(|| set_at(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, micros(new)), next));
-hook!(utimensat(dir: c_int, path: Path, new: *const [timespec; 2], flags: c_int) -> c_int, needs [(dir, path)],
+hook!(utimensat(dir: c_int, path: Path, new: *const [timespec; 2], flags: c_int) -> c_int, needs [Followed(dir, path, flags)],
     |next| status(|| set_at(dir, path, flags, nanos(new)), next));
 hook!(futimes(fd: c_int, new: *const [timeval; 2]) -> c_int, needs [fd],
     |next| status(|| set_on(fd, micros(new)), next));

@@ -12,14 +12,14 @@ use emberfs_client::calls;
 use emberfs_types::Errno;
 use libc::AT_FDCWD;
 
-use crate::hook::{hook, is_plausible, pass_on, upgrade_at};
+use crate::hook::{Followed, hook, is_plausible, pass_on, upgrade_at};
 use crate::trampoline::{Arguments, Prepare, forward};
 
 pub const fn integer(argument: usize) -> c_int {
     argument.cast_signed() as c_int
 }
 
-const fn pointer<T>(argument: usize) -> *const T {
+pub const fn pointer<T>(argument: usize) -> *const T {
     ptr::with_exposed_provenance(argument)
 }
 
@@ -76,15 +76,17 @@ pass_on!(descriptor::<1>; backtrace_symbols_fd __backtrace_symbols_fd);
 pass_on!(|arguments| descriptor::<0>(arguments).and_then(|()| descriptor::<2>(arguments)); epoll_ctl);
 
 forward!(path::<0>;
-    truncate truncate64 statfs statfs64 statvfs statvfs64 mknod mkfifo realpath
-    __realpath_chk canonicalize_file_name setxattr lsetxattr
-    removexattr lremovexattr mkstemp mkstemp64 mkostemp mkostemp64 mkstemps mkstemps64 mkostemps
+    mknod mkfifo realpath __realpath_chk canonicalize_file_name lsetxattr
+    lremovexattr mkstemp mkstemp64 mkostemp mkostemp64 mkstemps mkstemps64 mkostemps
     mkostemps64 mkdtemp mktemp ftok glob glob64 ftw ftw64 setmntent catopen swapon
-    swapoff acct utmpname utmpxname updwtmp updwtmpx __statfs __setmntent tempnam);
+    swapoff acct utmpname utmpxname updwtmp updwtmpx __setmntent tempnam);
+hook!(truncate | truncate64 | statfs | statfs64 | __statfs | statvfs | statvfs64 | setxattr | removexattr(
+    path: *const c_char, b: usize, c: usize, d: usize, e: usize) -> c_int, needs [Followed::here(path)], |next| next());
+hook!(futimesat(dir: c_int, path: *const c_char, times: usize) -> c_int, needs [Followed(dir, path, 0)], |next| next());
 forward!(path::<1>; __xmknod dlmopen);
 pass_on!(|arguments| upgrade_at(integer(arguments[1]), pointer(arguments[2])); __xmknodat);
 pass_on!(path_at;
-    openat2 mknodat mkfifoat name_to_handle_at open_tree fspick futimesat scandirat scandirat64);
+    openat2 mknodat mkfifoat name_to_handle_at open_tree fspick scandirat scandirat64);
 // `dlopen` goes by its caller's address, which the trampoline keeps.
 forward!(path::<0>; nftw nftw64 dlopen);
 forward!(before_chdir; chdir);
@@ -93,6 +95,7 @@ pass_on!(|arguments| descriptor::<0>(arguments).map(|()| calls::before_chdir());
 forward!(everything;
     posix_spawn_file_actions_init sendmmsg fanotify_mark open_by_handle_at
     fsconfig pidfd_getfd fts_open fts64_open);
+forward!(|arguments| calls::avoid(integer(arguments[1])); posix_spawn_file_actions_adddup2);
 forward!(@ Prepare::Fallible(|_| calls::before_exec());
     execve execv execvp execvpe execl execlp execle fexecve execveat);
 // The handler for `fork` upgrades the other files.
@@ -185,31 +188,3 @@ unsafe fn passed_descriptors(arguments: &Arguments) -> Result<(), Errno> {
 }
 
 pass_on!(passed_descriptors; sendmsg);
-
-/// A descriptor that cannot be upgraded gets `POLLNVAL`, and the others are still polled.
-unsafe fn polled_descriptors(arguments: &Arguments) {
-    let (polled, len) = (pointer::<libc::pollfd>(arguments[0]), arguments[1]);
-    if calls::has_lazy_files() && len < 1 << 20 && is_plausible(polled, len) {
-        for polled in unsafe { slice::from_raw_parts(polled, len) } {
-            let _ = calls::upgrade(polled.fd.max(-1));
-        }
-    }
-}
-
-pass_on!(|arguments| { polled_descriptors(arguments); Ok(()) }; poll __poll ppoll __poll_chk __ppoll_chk);
-
-unsafe fn selected_descriptors(arguments: &Arguments) -> Result<(), Errno> {
-    let sets = arguments[1..4].iter().map(|&set| pointer::<u64>(set));
-    for set in sets.filter(|&set| calls::has_lazy_files() && is_plausible(set, 8)) {
-        let is_set = |&fd: &c_int| {
-            let bit = fd.cast_unsigned() as usize;
-            unsafe { set.add(bit / 64).read() >> (bit % 64) & 1 != 0 }
-        };
-        // The kernel reads no further than its table goes, so a set may be shorter than the count.
-        let end = integer(arguments[0]).min(calls::placeholders_end());
-        (0..end).filter(is_set).try_for_each(calls::upgrade)?;
-    }
-    Ok(())
-}
-
-pass_on!(selected_descriptors; select __select pselect);

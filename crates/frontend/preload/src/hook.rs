@@ -33,7 +33,8 @@ macro_rules! hook {
                     let function = std::mem::transmute::<*mut std::ffi::c_void, Option<Function>>(NEXT.get());
                     match upgraded.and(function.ok_or(emberfs_types::Errno::ENOSYS)) {
                         Ok(function) if $($($crate::hook::Need::is_path(&$need) ||)+)? false => {
-                            $crate::hook::past_lazy_directories(|| function($($argument),*))
+                            let follows = None$($(.or_else(|| $crate::hook::Need::followed(&$need)))+)?;
+                            $crate::hook::past_links(follows, || function($($argument),*))
                         }
                         Ok(function) => function($($argument),*),
                         Err(errno) => $crate::hook::Failure::with(errno.0),
@@ -91,6 +92,10 @@ pub trait Need {
     fn is_path(&self) -> bool {
         false
     }
+
+    fn followed(&self) -> Option<Followed> {
+        None
+    }
 }
 
 impl Need for c_int {
@@ -118,6 +123,37 @@ impl Need for (c_int, *const c_char) {
     }
 }
 
+/// A path whose last link is followed, unless the flags have `AT_SYMLINK_NOFOLLOW`, by a call whose result does not
+/// show a placeholder.
+#[derive(Clone, Copy)]
+pub struct Followed(pub c_int, pub *const c_char, pub c_int);
+
+impl Followed {
+    pub const fn here(path: *const c_char) -> Self {
+        Self(libc::AT_FDCWD, path, 0)
+    }
+
+    unsafe fn is_placeholder(self) -> bool {
+        unsafe { at(self.0, self.1) }.is_some_and(|At(dir, _)| {
+            calls::leads_to_placeholder(dir, unsafe { CStr::from_ptr(self.1) })
+        })
+    }
+}
+
+impl Need for Followed {
+    unsafe fn upgrade(self) -> Result<(), Errno> {
+        unsafe { upgrade_at(self.0, self.1) }
+    }
+
+    fn is_path(&self) -> bool {
+        true
+    }
+
+    fn followed(&self) -> Option<Followed> {
+        (self.2 & libc::AT_SYMLINK_NOFOLLOW == 0).then_some(*self)
+    }
+}
+
 pub unsafe fn upgrade_at(dir: c_int, path: *const c_char) -> Result<(), Errno> {
     if !calls::has_lazy_files() && !calls::is_hidden(dir) {
         return Ok(());
@@ -136,8 +172,30 @@ pub fn past_placeholders<T>(next: impl Fn() -> T, met_placeholder: impl FnOnce(&
     next()
 }
 
-/// The same for any call on a path. It gives `ENOTDIR` if the path goes on below a placeholder.
-pub fn past_lazy_directories<T: Failure + PartialEq>(call: impl Fn() -> T) -> T {
+/// The same for any call on a path. If that is `followed`, a second walk tells where it ends, and a placeholder that
+/// cannot be upgraded gives `EIO`. The walk is left out after an error that no placeholder gives, as in an outage.
+pub unsafe fn past_links<T: Failure + PartialEq>(
+    followed: Option<Followed>,
+    call: impl Fn() -> T,
+) -> T {
+    use libc::{EACCES, EINVAL, ENODATA, EOPNOTSUPP, EPERM, EROFS};
+    let Some(followed) = followed else { return past_lazy_directories(call) };
+    let met_placeholder = |result: &T| {
+        let errno = unsafe { *libc::__errno_location() };
+        (*result != T::with(errno)
+            || matches!(errno, EACCES | EINVAL | ENODATA | EOPNOTSUPP | EPERM | EROFS))
+            && unsafe { followed.is_placeholder() }
+    };
+    let (had_lazy_files, result) = (calls::has_lazy_files(), past_lazy_directories(&call));
+    if !had_lazy_files || !met_placeholder(&result) {
+        return result;
+    }
+    calls::upgrade_all();
+    if unsafe { followed.is_placeholder() } { T::with(libc::EIO) } else { call() }
+}
+
+/// A call gives `ENOTDIR` if its path goes on below a placeholder.
+fn past_lazy_directories<T: Failure + PartialEq>(call: impl Fn() -> T) -> T {
     let result = call();
     let errno = unsafe { *libc::__errno_location() };
     let may_have_met_one = errno == libc::ENOTDIR && result == T::with(errno);

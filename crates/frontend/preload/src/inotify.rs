@@ -5,9 +5,10 @@ use std::ffi::{CStr, c_char, c_int};
 use emberfs_client::calls;
 use libc::AT_FDCWD;
 
-use crate::hook::hook;
+use crate::hook::{Followed, hook};
 
-hook!(inotify_add_watch(fd: c_int, path: *const c_char, mask: u32) -> c_int, needs [(AT_FDCWD, path)], |next| {
+hook!(inotify_add_watch(fd: c_int, path: *const c_char, mask: u32) -> c_int,
+    needs [Followed(AT_FDCWD, path, if mask & libc::IN_DONT_FOLLOW == 0 { 0 } else { libc::AT_SYMLINK_NOFOLLOW })], |next| {
     let watch = next();
     if watch >= 0 {
         calls::note_watch(CStr::from_ptr(path), mask & libc::IN_DONT_FOLLOW == 0);

@@ -22,6 +22,7 @@ mod inotify;
 mod io;
 mod locks;
 mod paths;
+mod polling;
 mod process;
 mod stat;
 mod syscall;

@@ -5,7 +5,7 @@ use std::ffi::{c_char, c_int, c_uint};
 use emberfs_client::{Served, calls};
 use libc::{AT_EACCESS, AT_FDCWD, AT_SYMLINK_FOLLOW, AT_SYMLINK_NOFOLLOW, mode_t};
 
-use crate::hook::{at, buffer, count, here, hook, status, string};
+use crate::hook::{Followed, at, buffer, count, here, hook, status, string};
 
 type Path = *const c_char;
 
@@ -15,11 +15,11 @@ unsafe fn access_at(dir: c_int, path: Path, mask: c_int, flags: c_int) -> Served
     calls::access(at, mask, flags & AT_SYMLINK_NOFOLLOW == 0, flags & AT_EACCESS != 0)
 }
 
-hook!(access(path: Path, mask: c_int) -> c_int, needs [(AT_FDCWD, path)],
+hook!(access(path: Path, mask: c_int) -> c_int, needs [Followed::here(path)],
     |next| status(|| calls::access(here(path)?, mask, true, false), next));
-hook!(euidaccess | eaccess(path: Path, mask: c_int) -> c_int, needs [(AT_FDCWD, path)],
+hook!(euidaccess | eaccess(path: Path, mask: c_int) -> c_int, needs [Followed::here(path)],
     |next| status(|| calls::access(here(path)?, mask, true, true), next));
-hook!(faccessat(dir: c_int, path: Path, mask: c_int, flags: c_int) -> c_int, needs [(dir, path)],
+hook!(faccessat(dir: c_int, path: Path, mask: c_int, flags: c_int) -> c_int, needs [Followed(dir, path, flags)],
     |next| status(|| access_at(dir, path, mask, flags), next));
 
 /// The kernel takes the size as an `int`.

@@ -7,7 +7,9 @@ use emberfs_client::{Served, Stat, calls};
 use emberfs_types::{FileId, Inode, Timestamp};
 use libc::{AT_EMPTY_PATH, AT_FDCWD, AT_NO_AUTOMOUNT, AT_SYMLINK_NOFOLLOW};
 
-use crate::hook::{at, descriptor, hook, is_plausible, past_placeholders, status, string};
+use crate::hook::{
+    Followed, at, descriptor, hook, is_plausible, past_placeholders, status, string,
+};
 
 type Path = *const c_char;
 type Out = *mut libc::stat;
@@ -112,7 +114,7 @@ fn limit(name: c_int, found: c_long, device: impl FnOnce(Out) -> c_int) -> c_lon
     if is_ours { Inode::LINK_MAX.into() } else { found }
 }
 
-hook!(pathconf(path: Path, name: c_int) -> c_long, needs [(AT_FDCWD, path)], |next| limit(name, next(), |out| stat(path, out)));
+hook!(pathconf(path: Path, name: c_int) -> c_long, needs [Followed::here(path)], |next| limit(name, next(), |out| stat(path, out)));
 hook!(fpathconf(fd: c_int, name: c_int) -> c_long, needs [fd], |next| limit(name, next(), |out| fstat(fd, out)));
 
 // Programs that were built before glibc 2.33 call these. Later versions hide them from `dlsym`.

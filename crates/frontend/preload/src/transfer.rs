@@ -138,7 +138,13 @@ impl End {
 
 /// Copies from a descriptor's own offset to a target that can keep us waiting. The offset is up to date whenever a
 /// handler runs, and once one has run, the call sends only if it begins afresh. `None` if the target cannot be written so.
-unsafe fn stream(from: End, to: End, (buffer, step): (*mut u8, usize), len: usize, target: FileType) -> Served<usize> {
+unsafe fn stream(
+    from: End,
+    to: End,
+    (buffer, step): (*mut u8, usize),
+    len: usize,
+    target: FileType,
+) -> Served<usize> {
     let (sending, mut done) = (calls::Sending::to(descriptor(to.fd)?), 0);
     let mut send_all = || 'step: loop {
         let (start, wanted) = (unsafe { from.position() }, step.min(len - done));

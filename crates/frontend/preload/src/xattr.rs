@@ -7,7 +7,7 @@ use emberfs_client::{Served, calls};
 use emberfs_types::{Errno, Kind};
 use libc::{AT_FDCWD, EOPNOTSUPP};
 
-use crate::hook::{count, here, hook, string};
+use crate::hook::{Followed, count, here, hook, string};
 
 type Text = *const c_char;
 
@@ -39,10 +39,10 @@ unsafe fn refuse_named(path: Text, name: Text, follow: bool) -> Served<usize> {
 }
 
 hook!(getxattr(path: Text, name: Text, value: *mut c_void, len: usize) -> isize,
-    needs [(AT_FDCWD, path)], |next| count(|| refuse_named(path, name, true), next));
+    needs [Followed::here(path)], |next| count(|| refuse_named(path, name, true), next));
 hook!(lgetxattr(path: Text, name: Text, value: *mut c_void, len: usize) -> isize,
     needs [(AT_FDCWD, path)], |next| count(|| refuse_named(path, name, false), next));
 hook!(listxattr(path: Text, names: *mut c_char, len: usize) -> isize,
-    needs [(AT_FDCWD, path)], |next| count(|| list(path, true), next));
+    needs [Followed::here(path)], |next| count(|| list(path, true), next));
 hook!(llistxattr(path: Text, names: *mut c_char, len: usize) -> isize,
     needs [(AT_FDCWD, path)], |next| count(|| list(path, false), next));
