@@ -13,6 +13,7 @@ Right, for each variant:
   socket   So does one that interrupts a `sendfile` to a full socket, with or without `SA_RESTART`.
   poll     `poll` gives `POLLNVAL` for each number that the program has not opened.
   spawn    `select`, and a file action of `posix_spawn`, give `EBADF` for one.
+  dup2     A copy onto an unopened number stays open, although another thread makes its descriptors real.
   flags    A directory has the same flags after its upgrade.
   ofd      `lockf` with `F_TEST` finds the process's own open-file-description lock. Its control uses tmpfs.
 The control makes the same calls on the bare mount.

@@ -5,6 +5,7 @@ Right: a watch on the file's directory gets IN_MODIFY (or a rescan) on the write
 The control leaves out O_NOFOLLOW. Other VARIANTs lack that flag too, but the file is upgraded by its reserved name:
   long   the path has over 511 bytes
   moved  another machine has renamed a directory above the file since the open
+  top    the same. Right: a watch on the mount's top hears of no write.
 """
 import ctypes
 import os
@@ -43,7 +44,7 @@ def case():
     rig.save(f"{cluster.mount(2)}{below}/f", b"x")
     job = rig.Process(rig.LIBRARY)
     fd = job.must(f"os.open('{cluster.mount(2)}{below}/f', os.O_WRONLY | os.O_APPEND | os.O_NOFOLLOW * {kind == 'nofollow'})")
-    if kind == "moved":
+    if kind in ("moved", "top"):
         os.rename(f"{cluster.mount(3)}/v/up", f"{cluster.mount(3)}/v/new")
         below = "/v/new/d"
     near, far = (watch(cluster.mount(node) + below) for node in (2, 3))
@@ -62,10 +63,14 @@ def case():
 
     # In its first half second a watch gets rescans in place of events.
     time.sleep(2), heard_before("first", near), heard_before("first", far)
+    top = watch(cluster.mount(2)) if kind == "top" else None
     job.must(f"__import__('subprocess').check_call(['/bin/echo', 'mail'], stdout={fd})")
     job.must(f"(os.fsync({fd}), os.close({fd}))")
     rig.until("the other machine's event", lambda: SIGNS & set(events(far)))
     heard = heard_before("last", near)
+    if kind == "top":
+        written = [name for mask, name in events(top) if mask == "0x2" and name]
+        return not written, f"the mount's top heard of writes to {written}"
     return bool(SIGNS & set(heard)), f"the writer's machine heard {heard}"
 
 
