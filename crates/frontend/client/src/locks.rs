@@ -243,6 +243,8 @@ pub fn flock(fd: BorrowedFd, mode: LockMode, wait: bool) -> Served<()> {
         return Some(Err(Errno::ENOLCK));
     }
     serve_lock(fd, wait && !unlocks, |open, wait| {
+        // If this process were stopped, the node could not give back a lock that others may share.
+        let wait = wait && matches!(open.backing, Backing::Lazy(_));
         let outcome = open.ask_for_lock(FileCall::Flock { mode, wait })?;
         if let (Backing::Lazy(lazy), Outcome::Done) = (open.backing, outcome) {
             lazy.may_hold_flock.store(!unlocks, SeqCst);

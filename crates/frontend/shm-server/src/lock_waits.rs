@@ -22,12 +22,13 @@ pub struct LockWait {
     pub undo: Option<Box<Call>>,
 }
 
-/// The call that takes back what a wait is granted. There is none if the process has `fcntl` locks on the
-/// file already, since an unlock could take part of those too.
-pub fn undoing(call: &Call, tree: Tree) -> Option<Box<Call>> {
+/// The call that takes back what a wait is granted. There is none if an unlock could take more than that: if the owner
+/// has a lock on the file already, or is an open file through which another process can get one meanwhile.
+pub fn undoing(call: &Call, tree: Tree, is_lazy: impl FnOnce() -> bool) -> Option<Box<Call>> {
     let Op::Lock { lock, wait: true } = call.op else { return None };
     let op = Op::Lock { lock: Lock { mode: LockMode::Unlocked, ..lock }, wait: false };
-    (matches!(lock.owner, LockOwner::Flock(_)) || !(tree.may_hold_lock)(call.file, lock.owner))
+    let is_shared = matches!(lock.owner, LockOwner::Flock(_)) && !is_lazy();
+    (!is_shared && !(tree.may_hold_lock)(call.file, lock.owner))
         .then(|| Call { op, ..call.clone() }.into())
 }
 
