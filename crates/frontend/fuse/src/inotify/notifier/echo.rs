@@ -108,25 +108,16 @@ impl Echo {
         }
     }
 
-    /// The kernel reports a change of the modification time alone as a write.
     fn touch(&self, subject: &Subject, access_nanos: i64) -> Result<()> {
-        let last_access = Timespec { tv_sec: 0, tv_nsec: access_nanos };
-        let times = Timestamps { last_access, last_modification: Timespec::default() };
-        let flags = AtFlags::EMPTY_PATH | AtFlags::SYMLINK_NOFOLLOW;
         match subject {
             Subject::Named(place) => {
                 let dir = self.open(place.dir)?;
                 find(Finding::Truth)?;
-                fs::utimensat(look_up(dir, place.name.as_bytes())?, "", &times, flags)
+                set_times(&look_up(dir, place.name.as_bytes())?, access_nanos)
             }
             Subject::Itself(inode) => {
                 let file = self.open(*inode)?;
-                find(match kind_of(&file)? {
-                    FileType::RegularFile => Finding::File,
-                    FileType::Directory => Finding::Directory,
-                    _ => Finding::Truth,
-                })?;
-                fs::utimensat(&file, "", &times, flags)?;
+                touch_itself(&file, access_nanos)?;
                 if is_removed(&file)? { self.drop_dentries(file) } else { Ok(()) }
             }
         }
@@ -161,8 +152,8 @@ impl Echo {
             if last.as_ref() == Some(&path) {
                 return Ok(());
             }
-            self.drop_dentry(&file, last.insert(path))?;
             drop(file);
+            self.drop_dentry((number, kind), last.insert(path))?;
             match (kind != FileType::Directory).then(|| sys::open_node(number)) {
                 Some(Ok(next)) => file = next,
                 _ => return Ok(()),
@@ -170,14 +161,15 @@ impl Echo {
         }
     }
 
-    /// The dentry has a name of the file's own, or is in the echo directory.
-    fn drop_dentry(&self, file: &OwnedFd, path: &CStr) -> Result<()> {
-        let number = &cached(file)?.stx_ino.to_string();
+    /// The dentry has a name of the file's own, or is in the echo directory. We must not have it open: the walk may
+    /// drop a directory above it, and a dentry that is in use then stays where no path leads.
+    fn drop_dentry(&self, (number, kind): (u64, FileType), path: &CStr) -> Result<()> {
+        let number = &number.to_string();
         find(Finding::Truth)?;
         _ = fs::openat2(fs::CWD, path, PATH_ONLY, Mode::empty(), ResolveFlags::NO_SYMLINKS);
         // An echo may have left a dentry inside a directory just as its name was dropped. The kernel frees
         // that only by dropping another name, so the directory gets one.
-        if kind_of(file)? == FileType::Directory && is_dropped(path) {
+        if kind == FileType::Directory && is_dropped(path) {
             _ = look_up(&self.directory, number);
         }
         find(Finding::Nothing)?;
@@ -187,14 +179,13 @@ impl Echo {
 
     fn rescan(&self, inode: InodeId) -> Result<()> {
         let (file, [first, second]) = (self.open(inode)?, RESCAN_NAMES);
-        self.touch(&Subject::Itself(inode), UTIME_OMIT)?;
-        self.touch(&Subject::Itself(inode), 0)?;
+        touch_itself(&file, UTIME_OMIT)?;
+        touch_itself(&file, 0)?;
         // The dentry of a name inside would keep a removed directory's own from being dropped.
-        match (kind_of(&file)? == FileType::Directory, is_removed(&file)?) {
-            (true, false) => {}
-            (true, true) | (false, false) => return Ok(()),
-            // This descriptor has kept one dentry, which hid the others.
-            (false, true) => return self.drop_dentries(file),
+        if is_removed(&file)? {
+            return self.drop_dentries(file);
+        } else if kind_of(&file)? != FileType::Directory {
+            return Ok(());
         }
         let come_and_go = || {
             find(Finding::Nothing)?;
@@ -206,6 +197,23 @@ impl Echo {
         // Somebody has made a directory of such a name, and another rescan would fail too.
         come_and_go().or_else(|error| (error == Errno::NOMEM).then_some(()).ok_or(error))
     }
+}
+
+/// The kernel reports a change of the modification time alone as a write.
+fn set_times(file: &OwnedFd, access_nanos: i64) -> Result<()> {
+    let last_access = Timespec { tv_sec: 0, tv_nsec: access_nanos };
+    let times = Timestamps { last_access, last_modification: Timespec::default() };
+    fs::utimensat(file, "", &times, AtFlags::EMPTY_PATH | AtFlags::SYMLINK_NOFOLLOW)
+}
+
+/// The same for a file that may be gone.
+fn touch_itself(file: &OwnedFd, access_nanos: i64) -> Result<()> {
+    find(match kind_of(file)? {
+        FileType::RegularFile => Finding::File,
+        FileType::Directory => Finding::Directory,
+        _ => Finding::Truth,
+    })?;
+    set_times(file, access_nanos)
 }
 
 /// Opens a name itself, and never what is mounted on it or what it links to.
