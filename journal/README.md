@@ -625,6 +625,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [UL1. inotify missed writes to a file that was upgraded by its reserved name](bugs/ul1-upgrade-hides-writes.md)
 - [UL2. A node with only the documented capabilities refused other users' calls](bugs/ul2-missing-capability.md)
 - [UL3. An old library gives false errors for changes in an open directory](bugs/ul3-old-library-in-open-directory.md)
+- [VL3. A watch got no `IN_DELETE_SELF` if the directory above it had gone too](bugs/vl3-watch-below-a-removed-directory.md)
+- [VL5. A stop or a kill in a repeated `flock` gave the lock away](bugs/vl5-stop-gives-a-flock-away.md)
 - [LI2r, J5, J6. Three suspected bugs of the library](bugs/li2r-suspects-in-the-library.md)
 - [TL4. A cut during an expunge mangled another message of an mbox](bugs/tl4-cut-mangles-mbox.md)
 - [BM7. A slow `open` can miss a removed file](bugs/bm7-open-misses-a-removed-file.md)

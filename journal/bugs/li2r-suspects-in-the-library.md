@@ -1,25 +1,33 @@
 # LI2r, J5, J6. Three suspected bugs of the library
 
-All three were found by reading. Two are real, and stay open.
+All three were found by reading. Two are real. They are fixed, except for one race of J5.
 
 ## LI2r: a handler runs inside a transfer
 
 Case LI2r has a pipe raise `SIGIO` as it gets the data. The handler sets the source's offset to 0, and the library then sets it to 4. The bare mount leaves it at 0.
-The library's write can wait without limit, so signals are open during it, and the handler runs before the offset is advanced. No fix was built.
+The library's write could wait without limit, so signals were open during it, and the handler ran before the offset was advanced.
 
-| option | why not |
+| option | against it |
 | --- | --- |
 | Leave the call to the kernel. | It refuses a writable source (BM5). |
 | Hold signals back, and look for them, as a wait for a lock does. | With threads, the kernel gives the signal to another thread, and the transfer is never interrupted. |
 | Write without waiting, and wait in `ppoll`. | Named pipes and terminals have no such write. And `ppoll` does not say whether the handler had `SA_RESTART`. |
 
-The design to try has the kernel advance the offset: upgrade the source, and let the call through if it is read-only. That leaves only writable sources, until BM5 is fixed.
+We built the third, in `client/src/sending.rs`. Signals are blocked, each write has `RWF_NOWAIT`, and the offset is set before any wait.
+If the program has both kinds of handler, the wait lets in those without `SA_RESTART`, and the others every 20 ms. So it knows which kind has run, and begins afresh or gives `EINTR`.
+
+**Cost.** A transfer to a terminal or a named pipe is left to the kernel, which refuses a writable source. A wait reads every signal's action. A transfer with an offset of its own, as Dovecot makes, is unchanged.
+
+**Test.** Case LI2r, and case LI2s for a full socket. Both failed before the fix, and pass on the bare mount.
 
 ## J5: the library's numbers
 
-Case J5 polls eight numbers that the program has not opened, and four pass for open. The [race with `dup2`](library-descriptor-numbers.md#what-remains) was not run, and no fix was built.
-The hooks of `poll`, `select` and `posix_spawn` could treat the library's numbers as closed, though `poll` would need a copy of its array.
-The race needs a lock that `dup2` shares with every short-lived descriptor of the library. Raw system calls will see those numbers for as long as it has any descriptor.
+Case J5 polled eight numbers that the program had not opened, and four passed for open. `select` did the same, and a file action of `posix_spawn` could give a child one of the library's descriptors.
+
+`poll` now gives `POLLNVAL` for them, and `select` gives `EBADF`. A file action that copies an unopened number keeps the library off that number for good, since no hook runs in the child.
+Both polls now read their arguments in every process that has used the mount. Cases J5 and J5b failed before the fix.
+
+The [race with `dup2`](library-descriptor-numbers.md#what-remains) is real, and stays open as case J5c.
 
 ## J6: a mount that the table lacks
 

@@ -27,8 +27,7 @@ Each doorbell and each new placeholder takes that mutex, and so two more `sigpro
 
 ## What remains
 
-- Raw system calls and `/proc/self/fd` still show our descriptors, and `poll` and `select` do not call them closed. If a raw call closes or replaces one, the library notices by its inode.
-- A file action of `posix_spawn` that copies a closed number succeeds if that number is ours.
+- Raw system calls and `/proc/self/fd` still show our descriptors. If a raw call closes or replaces one, the library notices by its inode.
 - `open` passes over our numbers, and a process has that many fewer descriptors.
 - The library opens short-lived descriptors at the lowest free number, with signals blocked. Another thread's `dup2` onto a free number can race with those, as it can with any `open` inside the C library.
 

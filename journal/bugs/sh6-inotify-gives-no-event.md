@@ -13,9 +13,12 @@ We did not send every node all of its own writes, since each local write would t
 
 **SH6c.** A node was restarted while a process kept the old mount busy, so the kernel raised no `IN_UNMOUNT`. The invalidator now raises a last rescan as the mount ends, and answers its requests itself.
 It reads the watches from a file that the daemon keeps, since a sweep would delay every stop. Only a false `IN_DELETE_SELF` could end such a watch, and a program might then delete its own copy, so we did not send that.
-If all of a node's processes are killed at once, the connection is aborted, and no call that raises such an event can succeed on it any more. That stays open, as case SH6e.
-Only a surviving holder of `/dev/fuse` could help. The design to try is systemd's store of descriptors: the next supervisor takes the old connection, raises the last rescans, and ends it.
-Calls would hang until then, and so break the limit of 5 s if the node does not come back. It has not been built.
+
+**SH6e.** If all of a node's processes are killed at once, the connection is aborted, and no call that raises such an event can succeed on it any more. A surviving holder of `/dev/fuse` would make calls hang, so we did not build that.
+But a watch can be ended without its file system. The next supervisor copies each inotify descriptor with `pidfd_getfd`, and removes the dead mount's watches. Their owners get `IN_IGNORED`, which no mask hides and which also follows `IN_UNMOUNT`.
+It does so only if the list of watches is left over, since the invalidator empties that once it has told them all. So a supervisor that stops does the same for a list that took over a second. No test has that many watches.
+A device's number can pass to another file system, so the watch must have a handle of FUSE, and neither the watcher's table of mounts nor the node's may show another owner.
+The list lacks a watch on the bare mount for up to half a second, and nothing is ended if it has no other.
 
 **SH6d.** A change that came through a [substitute](f8-moved-directory-estale.md) raised its event on that inode, which nobody watched. It now gives the directory a rescan, and so does a write to a file whose dentry is in a substitute.
 The same mistake made a watch deaf if it was added on a substitute. That call now gives `ESTALE`.
@@ -30,7 +33,7 @@ Shared entries would make all of a busy volume's rescans urgent after a takeover
 
 ## Tests
 
-Cases SH6a to SH6d, and `a_kernel_is_told_of_its_own_write…` and `a_write_before_the_primary_knows…` in the engine's directed tests. In `inotify.rs`: `an_open_file_that_loses_several_names…`, `a_change_in_a_moved_directory…`, `a_watch_that_would_hear_nothing…` and `an_event_that_cannot_be_raised…`.
+Cases SH6a to SH6e, and `a_kernel_is_told_of_its_own_write…` and `a_write_before_the_primary_knows…` in the engine's directed tests. In `inotify.rs`: `an_open_file_that_loses_several_names…`, `a_change_in_a_moved_directory…`, `a_watch_that_would_hear_nothing…` and `an_event_that_cannot_be_raised…`.
 No test has a million watches.
 
 ## Cost
@@ -42,7 +45,7 @@ Some writes have two events. While short-lived processes use the bare mount, swe
 An independent test of these fixes found two regressions.
 
 **BM3.** The last rescans were made one by one, each by the mount's path. A stop with 10,000 watches took 12.9 s, and after a kill of the supervisor most were lost, since the path soon led to the new mount.
-Eight threads now enter the mount once each, and stop after a second. The watches that are left get nothing, as before the fix, which is part of SH6e. The test's script was rerun, and is not among the cases, since it measures time.
+Eight threads now enter the mount once each, and stop after a second. The watches that are left are ended, as in SH6e. The test's script was rerun, and is not among the cases, since it measures time.
 
 **BM4.** `inotify_add_watch` also gave `ESTALE` for a file below a substitute, because a step of a path makes the same request as the final check. The kernel's stack tells them apart, and `a_watch_that_would_hear_nothing…` now also watches such a file.
 The directory itself is refused for as long as another process renames without a pause. We kept that, since the watch would hear nothing.

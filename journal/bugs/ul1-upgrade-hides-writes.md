@@ -19,11 +19,20 @@ The library still confirms each upgrade, so TL2 cannot return if the node misses
 
 The node reads the thread's status at each of those lookups. The process leaks a descriptor if another file takes the name just then, as in [LB2](lb2-upgrade-drops-nofollow.md).
 
+## UL1b: the other upgrades
+
+The reserved name is still used if the path has over 511 bytes or no longer leads to the file, and for `O_NOFOLLOW` until `finalize`. Those writes were missed too.
+
+No lease now answers the request by which a kernel takes a file over. So the primary sees each upgrade, sets `may_have_old_name` in that node's callback, and sends the node the events of its own writes.
+That needs no new message, and so works before `finalize`, as soon as the primary and the node have this release. A new primary assumes the same of every callback.
+
+The node cannot tell which way the library took, so a write to a file that was upgraded by its path has two events. The upgrade of a leased file costs a round trip, and waits for a takeover.
+
 ## What remains
 
-UL1b: the reserved name is still used if the path has over 511 bytes or no longer leads to the file, as in release 0.4. Until `finalize` it is also used for `O_NOFOLLOW`, which is new.
-No fix was built. The library should tell the node which way it took, and a new message should then set `may_have_old_name` in the primary's callback. The upgrade's own request will not do, since a lease can answer it.
+UL1c: the kernel still raises its own event under the reserved name, for a watch on the mount's top. That dentry must have some parent, and the top is the only one that every release of the node answers for.
+The design to try is a second pseudo directory. It has not been built.
 
 ## Test
 
-Case UL1 failed before the fix. Case UL1b is an expected failure.
+Cases UL1 and UL1b failed before their fixes. UL1b also has `a_kernel_is_told_of_its_own_write_to_a_file_that_it_has_taken_over…`. Case UL1c is an expected failure.

@@ -14,17 +14,22 @@ The library repeats a call with real descriptors if the result shows a placehold
 
 It now does. If the kernel gives `ENOTDIR` for a call on a path that the library could have served, the lazy directories are upgraded and the call is repeated.
 
+## V25h: calls whose result shows nothing
+
+`access`, `chown`, `utimes`, `statfs` and their like succeeded on the placeholder. After such a call through the kernel, a process that has lazy files now walks the path again, with the signal mask of an upgrade, which uses up no fence's error.
+If that ends at a placeholder, the call is repeated with real descriptors, or gives `EIO` if the upgrade fails. No second walk follows `EIO`, so an outage is waited for once.
+We did not build the earlier design, a walk with `RESOLVE_CACHED` before each call, since it would upgrade needlessly.
+
+A placeholder could also lead to a wrong file. It stood for `/proc/self/exe`, so `realpath` of such a link gave the program's own executable. It now stands for `/proc/self/ns/mnt`, whose text names no file.
+
 ## What remains
 
-The result of `access`, `chmod` or `utimes` does not show that the link ended at a placeholder (case V25h), and forwarded calls such as `chdir` never return to the library.
-It would have to walk each path beforehand. On the mount that walk could double a call's 5 s, and use up the error of a fence.
-The design to try is a walk that cannot wait for the node: `openat2` with `O_PATH` and `RESOLVE_CACHED`. That gives `EAGAIN` at a link in `/proc`, and the library would then upgrade every descriptor.
-It also gives that for any name that is not cached, so many upgrades would be needless, and each call on a path outside the mount would cost two more. It has not been built.
+Calls that never return to the library, such as `realpath` and `chdir`, give an error there (L16).
 
 ## Cost
 
-A true `ENOTDIR` from the kernel upgrades the process's lazy directories. An `open` with `O_PATH` costs a `statx`.
+A true `ENOTDIR` from the kernel upgrades the process's lazy directories. An `open` with `O_PATH` costs a `statx`, and so does each of the calls of V25h that the kernel makes.
 
 ## Test
 
-Cases V25c, V25d and V25e, which were expected failures.
+Cases V25c, V25d, V25e and V25h, which were expected failures. Cases V25i and V25j failed before their fix too.
