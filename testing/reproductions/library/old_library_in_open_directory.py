@@ -18,7 +18,7 @@ def case():
     rig.need(os.path.exists(old), "set EMBERFS_OLD to the build of release 0.4")
     new = shutil.which("emberfs")
     if rig.VARIANT == "reloaded":
-        rig.must(f"mkdir old && cp {os.path.dirname(old)}/emberfs old")
+        rig.must(f"mkdir old && cp {os.path.dirname(old)}/emberfs* old")
         os.environ["PATH"] = f"{rig.WORK}/old:{os.environ['PATH']}"
     (cluster := rig.Dev("" if rig.VARIANT == "reloaded" else "--unfinalized")).volume("v")
     if rig.VARIANT == "reloaded":

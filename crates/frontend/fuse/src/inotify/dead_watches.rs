@@ -44,9 +44,9 @@ pub fn end_watches(pid: u32, devices: &[u64], is_dead: impl Fn(u64) -> bool) -> 
             let watches: Vec<_> =
                 info.lines().filter(is_on).filter_map(|it| watch_field(it, "wd:")).collect();
             if !watches.is_empty() && is_dead(device) {
-                watches
-                    .into_iter()
-                    .for_each(|watch| _ = inotify::remove_watch(&copy, watch as i32));
+                for watch in watches {
+                    _ = inotify::remove_watch(&copy, watch as i32);
+                }
             }
         }
     }
