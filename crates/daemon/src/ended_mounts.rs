@@ -118,7 +118,8 @@ impl Mounts {
     }
 
     fn end_watches(&self) {
-        let (own, devices) = (std::process::id(), Vec::from_iter(self.all.iter().map(|it| it.1)));
+        let (own, devices) =
+            (std::process::id(), self.all.iter().map(|it| it.1).collect::<Vec<_>>());
         // The node's next mount may have been given one of these numbers.
         let Ok(Self { all: latest, .. }) = Self::load(&self.runtime_dir) else { return };
         let reused = latest.last().filter(|it| !self.all.contains(it)).map(|it| it.1);

@@ -338,7 +338,6 @@ fn a_kernel_is_told_of_its_own_write_to_a_file_that_it_may_have_under_an_old_nam
     }
 }
 
-/// UL1b.
 #[test]
 fn a_kernel_is_told_of_its_own_write_to_a_file_that_it_has_taken_over_from_the_library() {
     for node in [A, D] {
