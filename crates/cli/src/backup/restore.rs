@@ -166,6 +166,13 @@ impl Restore {
                 safe(self.into.join(path))
             );
         }
+        for path in &restored.other_markers {
+            eprintln!(
+                "Warning: {} is from another restore, which has not ended and may read other backups. \
+                 Finish that restore, or remove the marker.",
+                safe(self.into.join(path))
+            );
+        }
         for MaybeMoved { volume, directory, is_whole } in &restored.maybe_moved {
             if let Some(directory) = directory {
                 eprintln!(

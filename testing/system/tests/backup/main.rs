@@ -5,6 +5,7 @@ mod contents;
 mod erase;
 mod erased_removals;
 mod erasing_shared;
+mod markers;
 mod moved_links;
 mod orders;
 mod publishing;

@@ -3,32 +3,27 @@
 //! An attempt holds the marker's lock from before its first change until after its last, so no two run at
 //! once. A later attempt must read the same backups, or the target would hold a mixture of two trees.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use chrono::{DateTime, SecondsFormat, Utc};
-use emberfs_types::{InodeId, Kind, Name, Removal};
+use emberfs_types::{Kind, Removal};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
-use super::contents::{download, next_extent, open_inode};
-use super::plan::{names, resolve, top};
 use super::target::{Target, in_proc};
 use super::temporary::Temporaries;
-use super::tree::{Listing, list};
-use super::{MARGIN, join};
-use crate::index::{Attributes, Index, Part, Value};
-use crate::{BackupId, Error, Repository, Result, Summary, date};
+use crate::{BackupId, Error, Result, Summary};
 
-const NAME: &str = "EMBERFS-RESTORE-INCOMPLETE";
+pub const NAME: &str = "EMBERFS-RESTORE-INCOMPLETE";
 /// The first line has the restored path between these.
 const OPENING: &str = "A restore of ";
 const CLOSING: &str = " into this directory is running, or has failed. Files are missing. To finish \
@@ -71,6 +66,9 @@ pub struct Terms {
     /// Whether the target held names that have nothing to do with the restore. It then keeps its attributes.
     pub found_other_names: bool,
     pub choice: Choice,
+    /// Whether the target had the restored path. It may have been renamed since.
+    #[serde(default)]
+    pub is_in_place: bool,
 }
 
 pub struct Marker {
@@ -132,13 +130,25 @@ impl Marker {
     }
 
     /// Marks the volume at `top`, which is restored as a part of the target and is backed up by itself. Returns
-    /// the marker's path in the target, unless it is that of the volume's own restore.
-    pub fn put_in_volume(&self, target: &Target, top: &Path) -> Result<Option<PathBuf>> {
+    /// the marker's path in the target, unless it is that of the volume's own restore, and must stay.
+    pub fn put_in_volume(
+        &self,
+        target: &Target,
+        top: &Path,
+        choice: &Choice,
+    ) -> Result<Option<PathBuf>> {
         let path = top.join(&self.name);
         match &self.found {
-            None => target.make_note(&path, &self.first_line).map(|()| Some(path)),
-            Some(text) => Ok(self.first_line.starts_with(text).then_some(path)),
+            None => target.make_note(&path, &self.first_line)?,
+            Some(text) if self.first_line.starts_with(text) => {}
+            Some(_) => match lock_if_covered(target, &path, &self.first_line, choice)? {
+                Some(file) => {
+                    file.set_len(self.first_line.len() as u64).map_err(target.error(&path))?;
+                }
+                None => return Ok(None),
+            },
         }
+        Ok(Some(path))
     }
 
     /// Locks the marker, and makes it durable with these terms. The lock lasts until the file is closed.
@@ -183,6 +193,52 @@ pub fn remove(target: &Target, path: &Path) -> Result<()> {
     target.remove(path)
 }
 
+/// Removes the markers of earlier restores of `restored`, which has just been entered at `dir` below the target,
+/// if `choice` has all their backups. This restore finishes those, and its own marker says the same.
+pub fn take_over(target: &Target, dir: &Path, restored: &Path, choice: &Choice) -> Result<()> {
+    for path in &target.markers_in(dir) {
+        if let Some(_lock) = lock_if_covered(target, path, &first_line(restored), choice)? {
+            remove(target, path)?;
+            // This removes their temporary files.
+            target.enter(dir)?;
+        }
+    }
+    Ok(())
+}
+
+/// Locks this user's marker that has this first line, unless its restore is running or reads other backups.
+fn lock_if_covered(
+    target: &Target,
+    path: &Path,
+    first_line: &str,
+    choice: &Choice,
+) -> Result<Option<File>> {
+    let Some(file) = open_regular(target, path, OFlags::RDWR) else { return Ok(None) };
+    let is_covered = |text: String| {
+        let is_read = |it: Terms| it.choice.backups.iter().all(|id| choice.backups.contains(id));
+        text.starts_with(first_line) && terms_in(&text).is_some_and(is_read)
+    };
+    // A running restore locks its marker before it writes its terms, and would fail if this came first.
+    let read = || (&file).rewind().and_then(|()| text_if_own(&file)).map_err(target.error(path));
+    let is_taken = read()?.is_some_and(is_covered)
+        && file.try_lock().is_ok()
+        && read()?.is_some_and(is_covered);
+    Ok(is_taken.then_some(file))
+}
+
+/// Whether a file below the target is the marker of anybody's restore.
+pub fn is_marker(target: &Target, path: &Path) -> bool {
+    let mut start = [0; OPENING.len()];
+    let file = open_regular(target, path, OFlags::RDONLY);
+    file.is_some_and(|mut it| it.read_exact(&mut start).is_ok()) && start == OPENING.as_bytes()
+}
+
+/// A user can give a marker's name to anything, which must not fail the restore.
+fn open_regular(target: &Target, path: &Path, flags: OFlags) -> Option<File> {
+    let file = File::from(target.open_beneath(path, flags | OFlags::NONBLOCK).ok()?);
+    file.metadata().is_ok_and(|it| it.is_file()).then_some(file)
+}
+
 /// Whether a removed file is one that a restore had made for itself.
 pub fn is_left_by_restore(removal: &Removal) -> bool {
     let name = OsStr::from_bytes(removal.name.as_bytes());
@@ -197,47 +253,9 @@ pub fn is_unspent_marker(removal: &Removal) -> bool {
         && is_name(OsStr::from_bytes(removal.name.as_bytes()))
 }
 
-/// The directories of a backup whose restores in place were unfinished. This reads its whole index.
-pub fn half_restored_in(repository: &Repository, backup: &Summary) -> Result<BTreeSet<PathBuf>> {
-    let (index, mut found) = (repository.index(backup)?, BTreeSet::new());
-    let all = Index::for_scans(index.volume().clone(), index.runs().to_vec());
-    let mut rows = all.scan(all.runs().len());
-    while let Some((key, value)) = rows.next()? {
-        let (Part::Entry(name), Value::Entry { inode, is_directory: false }) = (key.part, value)
-        else {
-            continue;
-        };
-        if is_name(OsStr::from_bytes(Name::from(name).as_bytes()))
-            && let Some((text, _)) = text_in_backup(&index, inode)?
-            && let Some((path, _)) =
-                text.strip_prefix(OPENING).and_then(|it| it.split_once(CLOSING))
-            && let Ok(inside) = Path::new(path).strip_prefix(&backup.origin.path)
-        {
-            let way = names(inside.as_os_str().as_bytes()).unwrap_or_default();
-            // The text has lost the bytes that are not UTF-8.
-            let is_in_place = path.contains(char::REPLACEMENT_CHARACTER)
-                || resolve(&index, &way)?.is_some_and(|(dir, _)| dir == key.inode);
-            found.extend(is_in_place.then(|| PathBuf::from(path)));
-        }
-    }
-    Ok(found)
-}
-
-/// The start of a regular file in a backup, and its attributes.
-fn text_in_backup(index: &Index<'_>, inode: InodeId) -> Result<Option<(String, Attributes)>> {
-    let (kept, mut rows) = open_inode(index, inode)?;
-    if kept.is(Kind::File)
-        && let Some((0, extent)) = next_extent(&mut rows)?
-    {
-        let text = String::from_utf8_lossy(&download(index, &[extent])?[0]).into();
-        return Ok(Some((text, kept)));
-    }
-    Ok(None)
-}
-
 /// Whether the restore with this id may have a marker in a directory, or in one above it.
 pub fn exists_above(dir: &OwnedFd, id: &str) -> io::Result<bool> {
-    let id_in = |text: String| Some(serde_json::from_str::<Terms>(text.lines().last()?).ok()?.id);
+    let id_in = |text: String| terms_in(&text).map(|it| it.id);
     for dir in fs::read_link(in_proc(dir))?.ancestors() {
         for name in names_in(dir)? {
             if read_own(&dir.join(name))?.is_none_or(|text| id_in(text).unwrap_or_default() == id) {
@@ -248,84 +266,20 @@ pub fn exists_above(dir: &OwnedFd, id: &str) -> io::Result<bool> {
     Ok(false)
 }
 
-/// If a restore in place of the directory `restored` was unfinished in its backup, when that had begun.
-pub fn unfinished_since(
-    index: &Index<'_>,
-    listing: &Listing,
-    restored: &Path,
-) -> Result<Option<DateTime<Utc>>> {
-    let markers = in_listing(index, listing, restored)?.into_values();
-    Ok(markers.filter(is_trusted).map(|it| date(it.mtime)).min())
+/// Whether this is the marker of a restore in place, whatever path its directory has by now.
+pub fn was_in_place(text: &str) -> bool {
+    terms_in(text).is_some_and(|it| it.is_in_place)
 }
 
-/// Another user's marker may be forged. So it is reported, but keeps no file from being restored.
-pub fn is_trusted(marker: &Attributes) -> bool {
-    [0, geteuid().as_raw()].contains(&marker.uid)
+fn terms_in(text: &str) -> Option<Terms> {
+    serde_json::from_str(text.lines().last()?).ok()
 }
 
-/// The first directory of a backup above `path` whose restore in place was unfinished, and began at a time that `counts`.
-pub fn unfinished_above(
-    backup: &Summary,
-    index: &Index<'_>,
-    path: &[Name],
-    counts: impl Fn(DateTime<Utc>) -> bool,
-) -> Result<Option<PathBuf>> {
-    let depth = top(backup).len();
-    for end in depth..path.len() {
-        let Some((inode, _)) = resolve(index, &path[depth..end])? else { break };
-        let listing = list(index, &(inode, PathBuf::new()))?;
-        let dir = join(Path::new("/"), &path[..end]);
-        if unfinished_since(index, &listing, &dir)?.is_some_and(&counts) {
-            return Ok(Some(dir));
-        }
-    }
-    Ok(None)
-}
-
-/// The directory in the backup `above` whose unfinished restore keeps an inner volume's backup from passing.
-pub fn half_restored_around(
-    repository: &Repository,
-    above: &Summary,
-    inner: &Summary,
-) -> Result<Option<PathBuf>> {
-    let counts =
-        |since| above.origin.cluster == inner.origin.cluster && inner.id.time() + MARGIN >= since;
-    unfinished_above(above, &repository.index(above)?, &top(inner), counts)
-}
-
-/// Anybody's markers of a restore in place of the directory `restored`.
-pub fn in_listing(
-    index: &Index<'_>,
-    listing: &Listing,
-    restored: &Path,
-) -> Result<BTreeMap<InodeId, Attributes>> {
-    let mut markers = BTreeMap::new();
-    for (inode, _) in listing.files.iter().filter(|(_, path)| path.file_name().is_some_and(is_name))
-    {
-        if let Some((text, kept)) = text_in_backup(index, *inode)?
-            && text.starts_with(&first_line(restored))
-        {
-            markers.insert(*inode, kept);
-        }
-    }
-    Ok(markers)
-}
-
-/// Why such a backup does not pass for the directory.
-pub fn half_restored(restored: &Path) -> String {
-    format!(
-        "the backup of {} lacks files, because it was taken while a restore there was \
-         unfinished. Give --at with a time before that restore. For later backups, finish it, \
-         or remove {NAME} there",
-        restored.display()
-    )
-}
-
-fn first_line(restored: &Path) -> String {
+pub fn first_line(restored: &Path) -> String {
     format!("{OPENING}{}{CLOSING}", restored.display())
 }
 
-fn is_name(name: &OsStr) -> bool {
+pub fn is_name(name: &OsStr) -> bool {
     name.to_str().is_some_and(|name| name.trim_end_matches('_') == NAME)
 }
 

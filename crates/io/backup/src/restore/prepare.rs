@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 use emberfs_types::Kind;
 use rustix::process::geteuid;
 
-use super::marker::{self, Marker, Terms};
+use super::half_restored::{self, Unfinished};
+use super::marker::{Marker, Terms};
 use super::plan::{resolve, top};
 use super::temporary::Temporaries;
 use super::tree::DISPLACED;
@@ -28,6 +29,8 @@ pub struct Prepared<'a> {
     pub owners: Owners,
     /// The reasons why the restore cannot be whole, which it is to keep going past.
     pub doubts: Vec<String>,
+    /// The half-restored directories at or above the path, for which the restore fails only at its end.
+    pub half_restored: Vec<PathBuf>,
 }
 
 impl RestorePlan<'_> {
@@ -50,16 +53,19 @@ impl RestorePlan<'_> {
             other => other,
         };
         let (held, whole) = (outermost.iter().flatten().next(), self.whole_path());
-        match self.half_restored(held) {
-            Ok(Some(path)) => doubts.push(marker::half_restored(&path)),
+        let unfinished = match self.half_restored(held) {
             // Otherwise the restore of that file will meet the same failure, and report it.
             Err(error)
                 if options.keep_going.is_none() || matches!(error, Error::Storage { .. }) =>
             {
                 return Err(error);
             }
-            _ => {}
-        }
+            found => found.unwrap_or_default(),
+        };
+        let (stopping, others): (Vec<_>, Vec<_>) =
+            unfinished.into_iter().partition(|it| it.stops_restore);
+        doubts.extend(stopping.first().map(|it| half_restored::reason(&it.dir)));
+        let half_restored = others.into_iter().map(|it| it.dir).collect();
         expect_no_doubt(&doubts, options)?;
 
         let listed = held.iter().map(|(_, start)| &start.listing);
@@ -70,18 +76,21 @@ impl RestorePlan<'_> {
         let marker = Marker::find(into, &whole, |name| names.contains(name))?;
         let terms = self.terms(into, &marker, &names, options)?;
         let owners = self.owners(held.map(|(index, _)| index))?;
-        Ok(Prepared { outermost, marker, terms, owners, doubts })
+        Ok(Prepared { outermost, marker, terms, owners, doubts, half_restored })
     }
 
-    /// The path, or a directory above it, if its restore in place was unfinished at the time of the backups.
-    fn half_restored(&self, held: Option<&(Index<'_>, Start)>) -> Result<Option<PathBuf>> {
-        let whole = self.whole_path();
-        if let Some((index, start)) = held
-            && marker::unfinished_since(index, &start.listing, &whole)?.is_some()
-        {
-            return Ok(Some(whole));
-        }
+    /// The backups' markers at and above the path, up to the first that stops the restore.
+    fn half_restored(&self, held: Option<&(Index<'_>, Start)>) -> Result<Vec<Unfinished>> {
+        let mut all = match held {
+            Some((index, start)) => {
+                half_restored::in_listing(index, &start.listing, &self.whole_path())?
+            }
+            None => Vec::new(),
+        };
         for backup in self.enclosing.iter().chain(self.holder()) {
+            if all.iter().any(|it| it.stops_restore) {
+                break;
+            }
             let found =
                 match held.filter(|_| self.holder().is_some_and(|it| std::ptr::eq(it, backup))) {
                     Some((index, _)) => self.half_restored_above(backup, index),
@@ -89,23 +98,22 @@ impl RestorePlan<'_> {
                         .and_then(|index| self.half_restored_above(backup, &index)),
                 };
             match found {
-                Ok(None) => {}
                 // The restore itself needs no listing of the directories above.
                 Err(error) if error.is_damage() || matches!(error, Error::Unreadable(_)) => {}
-                other => return other,
+                found => all.extend(found?),
             }
         }
-        Ok(None)
+        Ok(all)
     }
 
-    fn half_restored_above(&self, backup: &Summary, index: &Index<'_>) -> Result<Option<PathBuf>> {
+    fn half_restored_above(&self, backup: &Summary, index: &Index<'_>) -> Result<Vec<Unfinished>> {
         // An inner volume's backup may be from before that restore.
         let is_affected = |since| {
             let mut peers =
                 self.backups.iter().filter(|it| it.origin.cluster == backup.origin.cluster);
             peers.any(|it| it.id == backup.id || it.id.time() + moved::MARGIN >= since)
         };
-        marker::unfinished_above(backup, index, &self.path, is_affected)
+        half_restored::above(backup, index, &self.path, is_affected)
     }
 
     /// Fails if the target has part of another tree, or a file in the way of one of `names`.
@@ -163,7 +171,8 @@ impl RestorePlan<'_> {
             |it: fs::Metadata| it.uid() == geteuid().as_raw() && it.mode() & 0o777 == 0o700;
         found_other_names &= !(is_in_place && into.metadata().is_ok_and(is_as_made));
         let choice = self.choice.clone();
-        Ok(earlier.unwrap_or(Terms { id, found_no_file: !overwrites, found_other_names, choice }))
+        let found_no_file = !overwrites;
+        Ok(earlier.unwrap_or(Terms { id, found_no_file, found_other_names, choice, is_in_place }))
     }
 
     /// `index` is that of the backup which holds the path, if one does.

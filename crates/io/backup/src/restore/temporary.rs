@@ -1,6 +1,6 @@
 //! The names that a restore's files have until they are complete and durable.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 
@@ -49,11 +49,15 @@ impl Temporaries {
     }
 
     /// Removes what an interrupted attempt has left in a directory, and what any restore has whose marker is gone.
-    pub fn remove_from(&self, dir: &OwnedFd) -> rustix::io::Result<()> {
+    /// Returns the names there that markers could have.
+    pub fn remove_from(&self, dir: &OwnedFd) -> rustix::io::Result<Vec<OsString>> {
+        let mut markers = Vec::new();
         for entry in rustix::fs::Dir::read_from(dir)? {
             let entry = entry?;
             let remove = || rustix::fs::unlinkat(dir, entry.file_name(), AtFlags::empty());
-            match Self::maker_of(OsStr::from_bytes(entry.file_name().to_bytes())) {
+            let name = OsStr::from_bytes(entry.file_name().to_bytes());
+            markers.extend(marker::is_name(name).then(|| name.to_owned()));
+            match Self::maker_of(name) {
                 // A user may have made a directory of such a name, which must not fail the restore.
                 Some(maker) if maker == self.restore => match remove() {
                     Err(Errno::ISDIR | Errno::NOENT) => {}
@@ -65,7 +69,7 @@ impl Temporaries {
                 _ => {}
             }
         }
-        Ok(())
+        Ok(markers)
     }
 }
 

@@ -11,7 +11,8 @@ use emberfs_types::{InodeId, Name};
 
 use super::contents::download_xattrs;
 use super::files::{Files, Link};
-use super::marker;
+use super::half_restored;
+use super::marker::{self, Choice};
 use super::plan::attributes;
 use super::prepare::refusal;
 use super::target::Target;
@@ -56,12 +57,13 @@ impl Listing {
         target: &Target,
         path: &Path,
     ) -> Result<()> {
-        let mut markers = marker::in_listing(index, self, path)?;
-        if markers.extract_if(.., |_, it| !marker::is_trusted(it)).count() > 0 {
+        let (stopping, others): (Vec<_>, Vec<_>) =
+            half_restored::in_listing(index, self, path)?.into_iter().partition(|it| it.stops_restore);
+        if !others.is_empty() {
             target.note_doubt(path);
         }
-        self.files.retain(|(inode, _)| !markers.contains_key(inode));
-        if markers.is_empty() { Ok(()) } else { Err(refusal(&marker::half_restored(path))) }
+        self.files.retain(|(inode, _)| stopping.iter().all(|it| it.marker != *inode));
+        if stopping.is_empty() { Ok(()) } else { Err(refusal(&half_restored::reason(path))) }
     }
 }
 
@@ -133,8 +135,8 @@ pub struct Tree<'a> {
     /// Decides what it means that another volume was mounted on a directory.
     mount_point: &'a dyn Fn(&Path) -> Result<()>,
     taken: Option<Taken<'a>>,
-    /// The path that the target stands for, if the tree must be whole.
-    whole_path: Option<PathBuf>,
+    /// The path that the target stands for, if the tree must be whole, and the restore's backups.
+    whole_path: Option<(PathBuf, &'a Choice)>,
     waiting_files: Vec<Link>,
     /// Directories get their attributes once all that they hold exists, and in groups that come
     /// after the groups below them.
@@ -169,9 +171,10 @@ impl<'a> Tree<'a> {
         self
     }
 
-    /// Has the restore fail for a directory below `path` that was half restored when it was backed up.
-    pub fn standing_for(self, path: PathBuf) -> Self {
-        Self { whole_path: Some(path), ..self }
+    /// Has the restore fail for a directory below `path` that was half restored when it was backed up,
+    /// and finish the earlier restores there that `choice` covers.
+    pub fn standing_for(self, path: PathBuf, choice: &'a Choice) -> Self {
+        Self { whole_path: Some((path, choice)), ..self }
     }
 
     /// Restores all that a listing names. Its own directory exists, and is left to the caller.
@@ -186,7 +189,7 @@ impl<'a> Tree<'a> {
         directories.sort_unstable_by_key(|&(inode, _)| inode);
         for group in directories.chunks(DIRECTORIES_AT_ONCE) {
             let (index, target) = (self.index, self.target);
-            let whole_path = self.whole_path.as_deref();
+            let whole_path = self.whole_path.as_ref();
             let enter = |directory @ (_, path): &Link| {
                 if path.as_os_str().len() > PATH_BYTES_MAX || path.iter().count() > DEPTH_MAX {
                     let start: PathBuf = path.iter().take(4).chain(["...".as_ref()]).collect();
@@ -197,7 +200,7 @@ impl<'a> Tree<'a> {
                 }
                 let mut listing = list(index, directory)?;
                 listing.expect_whole(target, path)?;
-                if let Some(whole) = whole_path {
+                if let Some((whole, _)) = whole_path {
                     target
                         .or_skip(path, listing.expect_finished(index, target, &whole.join(path)))?;
                 }
@@ -205,6 +208,9 @@ impl<'a> Tree<'a> {
                     && let Some(kept) = listing.attributes.filter(|it| !it.is_mount_point())
                 {
                     target.restrict(path, &kept)?;
+                    if let Some((whole, choice)) = whole_path {
+                        marker::take_over(target, path, &whole.join(path), choice)?;
+                    }
                 }
                 Ok(listing)
             };

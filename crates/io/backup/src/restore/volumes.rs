@@ -91,13 +91,16 @@ impl Volumes<'_> {
         }
         let (attributes, mut tops) = (listing.attributes, Directories::new());
         self.target.enter(&path)?;
+        if path != Path::new("") && self.in_place.is_none() {
+            marker::take_over(self.target, &path, &whole, &self.plan.choice)?;
+        }
         if let Some(kept) = attributes.filter(|_| !self.has_other_names || path != Path::new("")) {
             self.target.restrict(&path, &kept)?;
         }
         let taken = Taken { tops: self.tops, backup, displaced: &displaced };
         Tree::new(index, self.target, self.progress, &mount_point)
             .beside(taken)
-            .standing_for(self.plan.whole_path())
+            .standing_for(self.plan.whole_path(), &self.plan.choice)
             .restore(listing)?;
         if let Some(attributes) = attributes {
             tops.insert(path, (attributes, download_xattrs(index, inode, &attributes)?));
@@ -130,7 +133,7 @@ impl Volumes<'_> {
         };
         let dir = target.open_beneath(&path, OFlags::DIRECTORY).map_err(target.error(&path))?;
         let marker = Marker::find(&into.join(&path), backup.origin.path.as_ref(), is_in_backup)?;
-        let marker = target.or_skip(&path, marker.put_in_volume(target, &path))?.flatten();
+        let marker = target.or_skip(&path, marker.put_in_volume(target, &path, &plan.choice))?.flatten();
         rustix::fs::fsync(&dir).map_err(target.error(&path))?;
         Ok(marker.map(|marker| (marker, dir)))
     }
@@ -142,14 +145,15 @@ impl Volumes<'_> {
             by_depth.entry(top(backup).len()).or_default().push(backup);
         }
         let restore = |backup: &Summary| {
-            let (path, skipped) = (plan.relative(&top(backup)), target.skipped());
+            let path = plan.relative(&top(backup));
+            let skipped = target.count_skips_below(&path);
             let own = self.mark(backup)?;
             let restored = plan.repository.index(backup).and_then(|index| {
                 plan.start(backup, &index)?.map(|start| self.restore(&index, start)).transpose()
             });
             let mut filled = target.or_skip(&path, restored)?.flatten().unwrap_or_default();
             match own {
-                Some((marker, dir)) if target.skipped() == skipped => {
+                Some((marker, dir)) if skipped() == 0 => {
                     // This commits the whole volume.
                     rustix::fs::fsync(&dir).map_err(target.error(&path))?;
                     marker::remove(target, &marker)?;
