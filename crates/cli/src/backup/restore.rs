@@ -110,12 +110,8 @@ impl Restore {
         };
         let lock_files = &self.lock_files()?;
         let mount = self.mount_if_in_place();
-        let is_new_site = |mount: &mounts::Mount| {
-            let is_own = |own| plan.backups().iter().all(|it| it.origin.cluster == own);
-            !cluster_of(&mount.point).is_ok_and(is_own)
-        };
-        // In a site that is running, the root volume may be down, and its quota is for its own mail.
-        let top = mount.as_ref().filter(|it| it.root == Path::new("/") && is_new_site(it));
+        let is_own = |own| plan.backups().iter().all(|it| it.origin.cluster == own);
+        let top = mount.as_ref().filter(|it| it.root == Path::new("/"));
         let options = RestoreOptions {
             overwrite: self.overwrite,
             allow_missing_volumes: self.allow_missing_volumes,
@@ -125,6 +121,7 @@ impl Restore {
             }),
             create_volumes: mount.is_some().then_some(&create_volumes),
             top: top.map(|it| &*it.point),
+            is_own_cluster: top.is_some_and(|it| cluster_of(&it.point).is_ok_and(is_own)),
             lock_files,
         };
         if self.dry_run {

@@ -55,3 +55,22 @@ fn restores_of_single_volumes_share_one_copy_of_what_has_left_the_volume_above()
     assert_eq!(shell(&new.mount(1), "find . -type f | wc -l"), "100\n");
     assert_eq!(shell(&new.mount(1), "cat EMBERFS-MAYBE-MOVED-*/*/ada/7"), "7\n");
 }
+
+#[test]
+fn a_restore_in_the_backups_own_cluster_brings_back_what_has_left_the_volume_above_if_it_fits() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (top, [_, to]) = (cluster.mount(1), two_volumes(&cluster));
+    shell(&top, "mkdir ada; head -c 1M /dev/urandom > ada/1");
+    repo.ok(&[&"run", &"--recursive", &top]);
+    shell(&top, "mv ada to");
+    repo.run(&top);
+    let mail = shell(&to, "cksum < ada/1; rm -r ada");
+    let restore_with = |quota: &str| {
+        cluster.emberfs(&[&"volume", &"set", &top, &"--quota-bytes", &quota]).unwrap();
+        repo.ok(&[&"restore", &"/to", &"--into", &to])["moves_may_be_missing_since"].clone()
+    };
+    assert!(restore_with("3M").is_string());
+    assert_eq!(shell(&top, "find . -type f"), "");
+    assert_eq!(restore_with("1G"), Value::Null);
+    assert_eq!(shell(&top, "cat EMBERFS-MAYBE-MOVED-*/*/ada/1 | cksum"), mail);
+}

@@ -23,7 +23,7 @@ use emberfs_types::{InodeId, Name, Removal, Timestamp, TrashMark};
 use rustix::fs::Access;
 use rustix::process::geteuid;
 
-use super::plan::top;
+use super::plan::{attributes, top};
 use super::target::Target;
 use super::temporary::Temporaries;
 use super::tree::{self, Listing, Tree};
@@ -97,6 +97,7 @@ impl RestorePlan<'_> {
                 inside: self.path.get(top(backup).len()..).unwrap_or_default(),
                 writes,
                 has_found: false,
+                needs: Room::default(),
             };
             let may_have_left = !outside.is_empty() && self.has_all_of(backup);
             let mut written = search(true);
@@ -121,25 +122,25 @@ impl RestorePlan<'_> {
                 inside: &[],
                 writes: false,
                 has_found: false,
+                needs: Room::default(),
             };
             let since = search.run(&restored, is_removed)?;
             // A backup is dated after those that exist below it, so this comparison needs no margin.
             let is_later = self.backups.iter().any(|it| it.id < backup.id);
-            let mut gap = since.filter(|_| is_removed || is_later || search.has_found);
-            let directory = &PathBuf::from(format!("{PREFIX}{}", backup.id));
-            if let Some(top) = options.top.filter(|_| gap.is_some())
-                && let Some(target) = &shared_target(top, directory, options)?
-            {
-                let mut written =
-                    Search { target, directory, writes: true, has_found: false, ..search };
-                gap = written.run(&restored, is_removed)?;
-                target.sync()?;
-                let whole = |it: MaybeMoved| MaybeMoved {
-                    directory: it.directory.map(|it| top.join(it)),
-                    ..it
-                };
-                all.extend(written.report().map(whole));
-            }
+            let gap = since.filter(|_| is_removed || is_later || search.has_found);
+            let write = |top| search.write_at(top, options, &restored, is_removed);
+            let written = match options.top.filter(|_| gap.is_some()) {
+                // The root volume may be down, and must keep room for its own mail.
+                Some(top) if options.is_own_cluster => {
+                    let written = search.needs.is_spare_at(top).then(|| write(top));
+                    unless_unreachable(written.unwrap_or(Ok(None)))?.flatten()
+                }
+                Some(top) => write(top)?,
+                None => None,
+            };
+            let (report, gap) = written.unwrap_or((None, gap));
+            all.extend(report);
+            gaps.extend(gap);
         }
         Ok((all, gaps.into_iter().min()))
     }
@@ -313,9 +314,54 @@ struct Search<'a> {
     /// Otherwise it only finds out whether there is anything to restore.
     writes: bool,
     has_found: bool,
+    /// What the files that it has not written would take.
+    needs: Room,
 }
 
+/// An amount of a volume's quota.
+#[derive(Clone, Copy, Default)]
+struct Room {
+    bytes: u64,
+    files: u64,
+}
+
+impl Room {
+    const UNKNOWN: Self = Self { bytes: u64::MAX, files: u64::MAX };
+
+    const fn add(&mut self, bytes: u64, files: u64) {
+        (self.bytes, self.files) = (self.bytes.saturating_add(bytes), self.files.saturating_add(files));
+    }
+
+    /// Whether this is at most a tenth of what is free in a directory's volume.
+    fn is_spare_at(self, dir: &Path) -> bool {
+        rustix::fs::statvfs(dir).is_ok_and(|free| {
+            self.bytes <= free.f_bavail / 10 * free.f_frsize && self.files <= free.f_ffree / 10
+        })
+    }
+}
+
+/// What a search has done, and the time after which a moved file may still be missing.
+type Written = (Option<MaybeMoved>, Option<DateTime<Utc>>);
+
 impl Search<'_> {
+    /// Repeats the search, and writes at the `top` of the file system, unless this user may not.
+    fn write_at(
+        &self,
+        top: &Path,
+        options: RestoreOptions<'_>,
+        snapshots: &Snapshots<'_>,
+        is_removed: bool,
+    ) -> Result<Option<Written>> {
+        let directory = &PathBuf::from(format!("{PREFIX}{}", self.backup.id));
+        let Some(target) = &shared_target(top, directory, options)? else { return Ok(None) };
+        let mut written = Search { target, directory, writes: true, has_found: false, ..*self };
+        let gap = written.run(snapshots, is_removed)?;
+        target.sync()?;
+        let whole =
+            |it: MaybeMoved| MaybeMoved { directory: it.directory.map(|it| top.join(it)), ..it };
+        Ok(Some((written.report().map(whole), gap)))
+    }
+
     fn report(&self) -> Option<MaybeMoved> {
         let (volume, is_whole) = (self.backup.origin.path.clone(), self.target.skipped() == 0);
         let directory = self.has_found.then(|| self.directory.into());
@@ -334,6 +380,8 @@ impl Search<'_> {
         let is_complete = target.or_skip(everything, self.trash(&others, oldest))?;
         if is_removed && self.writes {
             target.or_skip(everything, self.last_tree())?;
+        } else if is_removed {
+            self.needs.add(self.backup.bytes, self.backup.files);
         }
         let has_gap = is_complete != Some(true)
             && self.backup.id.time() > oldest
@@ -365,6 +413,8 @@ impl Search<'_> {
                 }
                 self.has_found |= !found.is_empty();
                 if found.is_empty() || !self.writes {
+                    let sizes = parallel::map(&found, |it| attributes(&index, it.1.inode))?;
+                    sizes.into_iter().flatten().for_each(|it| self.needs.add(it.size, 1));
                     return Ok(());
                 }
                 target.make_directory(self.directory)?;
@@ -392,6 +442,7 @@ impl Search<'_> {
             return Ok(false);
         }
         if !self.writes {
+            self.needs = Room::UNKNOWN;
             return Ok(true);
         }
         for id in self.earlier_ids()? {
