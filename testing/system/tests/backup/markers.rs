@@ -93,8 +93,8 @@ fn a_restore_names_and_keeps_the_marker_of_one_that_read_another_backup() {
     let empty = repo.run(&top);
     lose_a_message(&cluster, &repo, &home);
     fail_to_restore(&cluster, &repo, &top, "/ada", &home);
-    let mut restore = repo.command(&[&"restore", &"/", &"--into", &top, &"--overwrite", &"--at"]);
-    let output = restore.arg(text(&empty["id"])).output().unwrap();
+    let mut restore = repo.command(&[&"restore", &"/", &"--into", &top, &"--overwrite"]);
+    let output = restore.args(["--at", text(&empty["id"])]).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success(), "{said}");
     assert!(said.contains("ada/EMBERFS-RESTORE-INCOMPLETE is from another restore"), "{said}");

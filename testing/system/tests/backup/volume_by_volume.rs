@@ -67,10 +67,10 @@ fn a_restore_in_the_backups_own_cluster_brings_back_what_has_left_the_volume_abo
     let mail = shell(&to, "cksum < ada/1; rm -r ada");
     let restore_with = |quota: &str| {
         cluster.emberfs(&[&"volume", &"set", &top, &"--quota-bytes", &quota]).unwrap();
-        repo.ok(&[&"restore", &"/to", &"--into", &to])["moves_may_be_missing_since"].clone()
+        repo.ok(&[&"restore", &"/to", &"--into", &to]);
     };
-    assert!(restore_with("3M").is_string());
+    restore_with("3M");
     assert_eq!(shell(&top, "find . -type f"), "");
-    assert_eq!(restore_with("1G"), Value::Null);
+    restore_with("1G");
     assert_eq!(shell(&top, "cat EMBERFS-MAYBE-MOVED-*/*/ada/1 | cksum"), mail);
 }

@@ -314,7 +314,7 @@ struct Search<'a> {
     /// Otherwise it only finds out whether there is anything to restore.
     writes: bool,
     has_found: bool,
-    /// What the files that it has not written would take.
+    /// What the files that it has not written would take, at most.
     needs: Room,
 }
 
@@ -326,10 +326,9 @@ struct Room {
 }
 
 impl Room {
-    const UNKNOWN: Self = Self { bytes: u64::MAX, files: u64::MAX };
-
     const fn add(&mut self, bytes: u64, files: u64) {
-        (self.bytes, self.files) = (self.bytes.saturating_add(bytes), self.files.saturating_add(files));
+        (self.bytes, self.files) =
+            (self.bytes.saturating_add(bytes), self.files.saturating_add(files));
     }
 
     /// Whether this is at most a tenth of what is free in a directory's volume.
@@ -442,7 +441,12 @@ impl Search<'_> {
             return Ok(false);
         }
         if !self.writes {
-            self.needs = Room::UNKNOWN;
+            for id in self.earlier_ids()? {
+                self.earlier(id)?.inspect(|it| self.needs.add(it.bytes, it.files));
+                if id.time() <= since {
+                    break;
+                }
+            }
             return Ok(true);
         }
         for id in self.earlier_ids()? {

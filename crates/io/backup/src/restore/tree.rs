@@ -57,8 +57,9 @@ impl Listing {
         target: &Target,
         path: &Path,
     ) -> Result<()> {
-        let (stopping, others): (Vec<_>, Vec<_>) =
-            half_restored::in_listing(index, self, path)?.into_iter().partition(|it| it.stops_restore);
+        let (stopping, others): (Vec<_>, Vec<_>) = half_restored::in_listing(index, self, path)?
+            .into_iter()
+            .partition(|it| it.stops_restore);
         if !others.is_empty() {
             target.note_doubt(path);
         }

@@ -133,7 +133,8 @@ impl Volumes<'_> {
         };
         let dir = target.open_beneath(&path, OFlags::DIRECTORY).map_err(target.error(&path))?;
         let marker = Marker::find(&into.join(&path), backup.origin.path.as_ref(), is_in_backup)?;
-        let marker = target.or_skip(&path, marker.put_in_volume(target, &path, &plan.choice))?.flatten();
+        let marker =
+            target.or_skip(&path, marker.put_in_volume(target, &path, &plan.choice))?.flatten();
         rustix::fs::fsync(&dir).map_err(target.error(&path))?;
         Ok(marker.map(|marker| (marker, dir)))
     }
