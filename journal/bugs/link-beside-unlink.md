@@ -41,4 +41,13 @@ took the count to 0, and the kernel repeats it. Such a lookup also waits beyond 
 `a_link_beside_the_removal_of_what_seemed_the_last_link_finds_its_file` fails without the fix. A lookup or `stat` of a file now waits for an `unlink` of it that is under way on the same mount.
 
 One order remains: the `link` has its lookup's reply before the `unlink` sends its request, although the new name is younger than the lookup of that `unlink`. The `link` may then be waiting for the inode's lock, and makes no request before it fails.
-Only refusing the `unlink` would help, which is a false error too. `known_bug_a_link_whose_lookup_precedes…` shows it.
+Only refusing the `unlink` helps.
+
+## The `unlink` is repeated
+
+That order needs the kernel to have discarded the count that the `link` was given, which it does if it has taken another reply since the request. The daemon has seen both replies.
+So an `unlink` whose lookup found one link now gets `ESTALE` if a later lookup has found more. The kernel repeats the call by itself, with a new lookup, and the daemon never refuses a thread twice in a row.
+`a_link_whose_lookup_spans_that_of_such_a_removal…` fails without this. It costs one more lookup in such a race.
+
+A `rename` over the file is not refused, since its one repetition [may be needed](bm6-rename-between-links.md) for other races. And a third caller that takes an old reply late can make the kernel discard the remover's count too, which the daemon cannot see.
+`known_bug_a_link_whose_lookup_precedes…` shows a kernel that has kept the count of one.

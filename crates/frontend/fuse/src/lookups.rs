@@ -13,6 +13,10 @@
 //!
 //! No series of lookups can show that two names were links of one file at once. So the primary is asked for
 //! both in one call.
+//!
+//! The kernel also discards the count of links in a reply if it has taken another since the request. So if a file
+//! gains a link after an `unlink` has found only one, the kernel may take its count to 0, and fail a `link`
+//! without a request. Such an `unlink` gets `ESTALE` once, upon which the kernel repeats its lookup.
 
 use emberfs_types::{
     Answer, Call, Errno, FileId, Kind, Name, Op, RenameMode, Reply, Timestamp, VolumeId,
@@ -33,6 +37,10 @@ pub struct Lookups {
     asked: FxHashMap<u64, Asked>,
     threads: FxHashMap<u32, Thread>,
     older: FxHashMap<u32, Thread>,
+    /// How many lookups have found a file.
+    finds: u64,
+    /// The files that were lately found with several links, each with the number of that find.
+    linked: FxHashMap<FileId, u64>,
 }
 
 #[derive(Debug)]
@@ -51,6 +59,8 @@ struct Thread {
     is_in_a_row: bool,
     /// The file that the first of those lookups found, unless that is a directory. It is a rename's source.
     first_file: Option<FileId>,
+    /// Its last `unlink` was refused. The kernel repeats a call only once.
+    is_repeating_unlink: bool,
 }
 
 #[derive(Debug)]
@@ -60,6 +70,7 @@ struct Found {
     is_directory: bool,
     changed: Timestamp,
     links: u32,
+    number: u64,
     /// Its directory and its name, unless it is a directory.
     link: Option<(FileId, Name)>,
 }
@@ -99,6 +110,17 @@ impl Lookups {
         thread.is_in_a_row = false;
         let found = thread.found.as_ref();
         found.filter(|it| it.is_directory && Some(it.dentry) == victim).map(|it| it.file)
+    }
+
+    /// Refuses an `unlink` whose lookup found one link, if a later lookup has found more.
+    pub fn check_unlink(&mut self, tid: u32) -> Result<(), Errno> {
+        let found = self.thread(tid).and_then(|it| it.found.as_ref()).filter(|it| it.links == 1);
+        let found = found.map(|it| (it.file, it.number));
+        let is_outdated =
+            found.is_some_and(|(file, number)| self.linked.get(&file) > Some(&number));
+        let Some(thread) = self.thread(tid) else { return Ok(()) };
+        thread.is_repeating_unlink = is_outdated && !thread.is_repeating_unlink;
+        if thread.is_repeating_unlink { Err(Errno::ESTALE) } else { Ok(()) }
     }
 
     /// If a thread's call removes a link, gives its file and how many links that had.
@@ -173,7 +195,13 @@ impl Lookups {
                 }
                 _ => None,
             };
-            found = Some(Found { dentry, file, is_directory, changed, links: inode.links, link });
+            self.finds += 1;
+            let (links, number) = (inode.links, self.finds);
+            if self.linked.len() == THREADS_MAX {
+                self.linked.retain(|_, it| number - *it < THREADS_MAX as u64 / 2);
+            }
+            self.linked.extend(has_links.then_some((file, number)));
+            found = Some(Found { dentry, file, is_directory, changed, links, number, link });
         } else if confirming.is_some() {
             if *answer == Err(Errno::ESTALE) {
                 *answer = Err(withhold_target(tid));
@@ -187,7 +215,9 @@ impl Lookups {
         let first_file = self.thread(tid).filter(|it| it.is_in_a_row).and_then(|it| it.first_file);
         let first_file =
             first_file.or(found.as_ref().filter(|it| !it.is_directory).map(|it| it.file));
-        self.threads.insert(tid, Thread { found, is_in_a_row: true, first_file });
+        let is_repeating_unlink = self.thread(tid).is_some_and(|it| it.is_repeating_unlink);
+        self.threads
+            .insert(tid, Thread { found, is_in_a_row: true, first_file, is_repeating_unlink });
     }
 }
 

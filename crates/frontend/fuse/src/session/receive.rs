@@ -111,13 +111,18 @@ impl Session {
         }
         let victim = self.lookups.note_request(&header, Arguments(args.0));
         let arrival = if is_new { Arrival::Waiting } else { Arrival::Repeated };
-        let mut request =
-            admit(self, &header, arrival, args, processes, handles).unwrap_or_else(|errno| {
-                self.lookups.check_answer(header.unique, header.pid, &mut Err(errno));
-                self.directories.note_answer(header.unique, header.pid, &Err(errno));
-                self.device.reply(header.unique, Err(errno));
-                None
-            })?;
+        let checked = match header.opcode {
+            opcode::UNLINK if is_new => self.lookups.check_unlink(header.pid),
+            _ => Ok(()),
+        };
+        let admitted =
+            checked.and_then(|()| admit(self, &header, arrival, args, processes, handles));
+        let mut request = admitted.unwrap_or_else(|errno| {
+            self.lookups.check_answer(header.unique, header.pid, &mut Err(errno));
+            self.directories.note_answer(header.unique, header.pid, &Err(errno));
+            self.device.reply(header.unique, Err(errno));
+            None
+        })?;
         if let (Request::Call(_, call), Some(victim)) = (&mut request, victim)
             && victim.volume == call.file.volume
         {

@@ -11,7 +11,7 @@ use rustix::fs::{FlockOperation, OFlags};
 
 use crate::errno;
 use crate::files::inode;
-use crate::machine::{Machine, SPACE};
+use crate::machine::{Machine, SPACE, eventually};
 
 /// The calls that this process has waited for since the last time, by name.
 fn own_calls(machine: &Machine) -> Vec<String> {
@@ -322,6 +322,46 @@ fn a_link_beside_the_removal_of_what_seemed_the_last_link_finds_its_file() {
         std::thread::sleep(std::time::Duration::from_millis(100));
         machine.answer_waiting(true);
         linking.join().unwrap()
+    });
+    assert_eq!(errno(linked), libc::EPERM);
+}
+
+/// The kernel discards the count that the `link` is given, since the `unlink` has been given one meanwhile.
+#[test]
+fn a_link_whose_lookup_spans_that_of_such_a_removal_finds_its_file() {
+    let machine = with_uncounted_link(|_| false);
+    let file = File::open(machine.path("trash/copy")).unwrap();
+    let asks_for = |name: &'static str| move |call: &Call| matches!(&call.op, Op::Lookup(it) if it.as_bytes() == name.as_bytes());
+    let holds_inode = |call: &Call| matches!(call.op, Op::SetXattr(_));
+    let mut links = 1;
+    machine.answer_with(move |files, call| {
+        links += u32::from(asks_for("new")(call));
+        let waits = asks_for("message")(call) || asks_for("new")(call) || holds_inode(call);
+        let mut answer = (!waits).then(|| files.execute(call))?;
+        if let Ok(Reply::Found(_, inode)) = &mut answer {
+            inode.links = links;
+        }
+        Some(answer)
+    });
+    machine.take_calls();
+    let linked = std::thread::scope(|scope| {
+        let linking =
+            scope.spawn(|| fs::hard_link(machine.path("message"), machine.path("inbox/new")));
+        machine.await_call(asks_for("message"));
+        scope
+            .spawn(|| rustix::fs::fsetxattr(&file, "user.a", b"", rustix::fs::XattrFlags::empty()));
+        machine.await_call(holds_inode);
+        let removing = scope.spawn(|| fs::remove_file(machine.path("trash/copy")));
+        let remover = machine.await_call(asks_for("copy")).caller.recipient;
+        let emberfs_types::Recipient::Kernel(tid) = remover else { unreachable!() };
+        let state = || fs::read_to_string(format!("/proc/{tid}/stat")).unwrap();
+        eventually(|| state().contains(") D ").then_some(()));
+        machine.answer_oldest();
+        machine.await_call(asks_for("new"));
+        machine.answer_oldest();
+        let removed = removing.join().unwrap();
+        machine.answer_waiting(true);
+        removed.and(linking.join().unwrap())
     });
     assert_eq!(errno(linked), libc::EPERM);
 }
