@@ -153,8 +153,10 @@ fn lack_of_successor(
     volumes: &[Placement],
     survey: &Survey,
     stopped: &BTreeSet<NodeId>,
+    reaches_map: impl Fn(NodeId, &Summary) -> bool,
 ) -> Option<String> {
-    let reaches_map = |&node: &NodeId| matches!(survey.of(node), Some(Ok(it)) if it.reaches_map());
+    let reaches_map =
+        |&node: &NodeId| matches!(survey.of(node), Some(Ok(it)) if reaches_map(node, it));
     volumes.iter().filter(|it| stopped.contains(&it.primary)).find_map(|it| {
         let others = it.copies.iter().filter(|node| !stopped.contains(node));
         (!others.clone().any(reaches_map)).then(|| {
@@ -168,9 +170,13 @@ fn lack_of_successor(
 }
 
 /// Describes a stopped node that serves a volume, and could not enter a handover in the map.
-fn lack_of_handover(survey: &Survey, stopped: &BTreeSet<NodeId>) -> Option<String> {
+fn lack_of_handover(
+    survey: &Survey,
+    stopped: &BTreeSet<NodeId>,
+    reaches_map: impl Fn(NodeId, &Summary) -> bool,
+) -> Option<String> {
     let mut own = survey.answers().filter(|(node, _)| stopped.contains(node));
-    let (node, _) = own.find(|(_, it)| !it.serves.is_empty() && !it.reaches_map())?;
+    let (node, _) = own.find(|&(node, it)| !it.serves.is_empty() && !reaches_map(node, it))?;
     Some(format!(
         "Node {node} cannot hand its volumes over, since it does not reach the map. Their calls would wait for a lease term."
     ))
@@ -207,14 +213,21 @@ impl OkToStop {
             return Ok(Some(format!("The map refuses writes, so no volume can move: {alarm}")));
         }
         let volumes = cluster.volumes()?;
-        // Each survey has the nodes probe each other, and the next reports who has not answered.
-        let mut cut = None;
+        // Each survey has the nodes probe each other and the map, and the next reports who has not answered.
+        let (mut cut, mut has_read_map) = (None, BTreeSet::new());
         for round in 0..SURVEYS_OF_CUT {
             let survey = Survey::take(&cluster.config, &members)?;
+            let readers = survey.answers().filter(|(_, it)| round > 0 && !it.is_map_silent);
+            has_read_map.extend(readers.map(|(node, _)| node));
+            let lack_of_map = |reaches_map: &dyn Fn(NodeId, &Summary) -> bool| {
+                lack_of_successor(&volumes, &survey, &stopped, reaches_map)
+                    .or_else(|| lack_of_handover(&survey, &stopped, reaches_map))
+            };
             let objection = exposure(&volumes, &survey, &stopped)
-                .or_else(|| lack_of_successor(&volumes, &survey, &stopped))
-                .or_else(|| lack_of_handover(&survey, &stopped));
-            cut = cut_link(&volumes, &survey, &stopped);
+                .or_else(|| lack_of_map(&|_, it| it.reaches_map()));
+            cut = cut_link(&volumes, &survey, &stopped).or_else(|| {
+                lack_of_map(&|node, it| it.reaches_map() && has_read_map.contains(&node))
+            });
             if objection.is_some() || (round > 0 && cut.is_none()) {
                 return Ok(objection);
             }

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Node 1 leads a volume, and has been cut off from etcd for so long that `status --cluster` says so. The operator asks `ok-to-stop 1`.
+With VARIANT `early` the node has only just been cut off.
 
 Right: it refuses, or else the node hands over as it stops. The control leaves the node its way to etcd.
 """
@@ -15,6 +16,7 @@ def case():
     f.volume("v")
     if not rig.CONTROL:
         f.cut(1, 100)
+    if not rig.CONTROL and rig.VARIANT != "early":
         rig.until("the report", lambda: "map does not answer" in f.run(3, "emberfs status --cluster m3")[1])
     if f.run(3, "emberfs ok-to-stop 1 m3", show=True)[0]:
         return not rig.CONTROL, "ok-to-stop refuses"

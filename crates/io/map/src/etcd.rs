@@ -466,6 +466,10 @@ impl Map for Etcd {
         Ok(self.call(list)?.and_then(|listed| listed.alarms().first().map(describe)))
     }
 
+    fn ping(&self) -> Result<(), Error> {
+        self.get(self.unused_key().as_bytes(), &GetOptions::new()).map(drop)
+    }
+
     fn revocations(&self) -> Result<Vec<u8>, Error> {
         let reply = self.get(self.revoked_key().as_bytes(), &GetOptions::new())?;
         Ok(reply.kvs().first().map(|it| it.value().into()).unwrap_or_default())

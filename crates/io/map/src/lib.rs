@@ -167,6 +167,11 @@ pub trait Map: Send + Sync {
     /// Stores the list of revoked certificates. If `old` is given, does so only in place of that.
     fn set_revocations(&self, old: Option<&[u8]>, new: &[u8]) -> Result<(), Error>;
 
+    /// Makes the smallest read that shows whether the map answers.
+    fn ping(&self) -> Result<(), Error> {
+        self.read(VolumeId::ROOT).map(drop)
+    }
+
     /// Why the map refuses writes although it answers reads, if it does.
     fn alarm(&self) -> Result<Option<String>, Error> {
         Ok(None)

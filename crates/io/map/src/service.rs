@@ -49,6 +49,7 @@ pub struct Service {
     revocations: mpsc::Receiver<Vec<u8>>,
     /// Has the alarm thread read the map.
     warm_ups: mpsc::SyncSender<()>,
+    probes: mpsc::SyncSender<()>,
     /// The last raising of the watermark, and until when to wait for it.
     stopping: Option<(mpsc::Receiver<()>, Instant)>,
 }
@@ -78,6 +79,7 @@ struct Shared {
     is_down: AtomicBool,
     is_superseded: AtomicBool,
     refuses_writes: AtomicBool,
+    owes_probe: AtomicBool,
     requests: Mutex<Requests>,
     submitted: Condvar,
     first_pending: Condvar,
@@ -135,6 +137,7 @@ impl Service {
             is_down: AtomicBool::new(false),
             is_superseded: AtomicBool::new(false),
             refuses_writes: AtomicBool::new(false),
+            owes_probe: AtomicBool::new(false),
             requests: Mutex::default(),
             submitted: Condvar::new(),
             first_pending: Condvar::new(),
@@ -148,6 +151,7 @@ impl Service {
             shared.lock().queue.batch_reads();
         }
         let (warm_ups, wanted) = mpsc::sync_channel(1);
+        let (probes, asked) = mpsc::sync_channel(1);
         let service = Self {
             started: Instant::now(),
             shared,
@@ -156,10 +160,12 @@ impl Service {
             rereads,
             revocations,
             warm_ups,
+            probes,
             stopping: None,
         };
         service.spawn("map-watch", Shared::follow)?;
         service.spawn("map-alarm", move |shared| shared.watch_alarms(&wanted))?;
+        service.spawn("map-probe", move |shared| shared.answer_probes(&asked))?;
         service.spawn("map-timer", Shared::expire)?;
         service.spawn("map-removals", Shared::save_removals)?;
         service.shared.add_worker(&mut service.shared.lock())?;
@@ -225,6 +231,14 @@ impl Service {
     /// may have been lost with the primary. This does not wait, and may be called often.
     pub fn warm_up(&self) {
         _ = self.warm_ups.try_send(());
+    }
+
+    /// Soon reads the map, since a watch takes seconds to fail. Returns whether no such read has succeeded
+    /// since the last call.
+    pub fn probe(&self) -> bool {
+        let is_silent = self.shared.owes_probe.swap(true, Relaxed);
+        _ = self.probes.try_send(());
+        is_silent
     }
 
     /// Hands in a request, without waiting.
@@ -480,6 +494,14 @@ impl Shared {
             let had_alarm = self.refuses_writes.swap(alarm.is_some(), Relaxed);
             if let Some(alarm) = alarm.filter(|_| !had_alarm) {
                 warn!("the map refuses writes, so no primary can be replaced: {alarm}");
+            }
+        }
+    }
+
+    fn answer_probes(&self, asked: &mpsc::Receiver<()>) {
+        for () in asked {
+            if self.map.ping().is_ok() {
+                self.owes_probe.store(false, Relaxed);
             }
         }
     }

@@ -56,13 +56,13 @@ impl Resolver {
 }
 
 /// Answers each query with the node's [`Summary`].
-pub struct Responder(SyncSender<(Query, BTreeSet<NodeId>, Vec<NodeId>)>);
+pub struct Responder(SyncSender<(Query, BTreeSet<NodeId>, bool, Vec<NodeId>)>);
 
 impl Responder {
     pub fn start(coordinator: Mailbox<Notice>, store: Snapshots) -> io::Result<Self> {
-        let (queries, waiting) = mpsc::sync_channel::<(Query, _, _)>(QUERIES_MAX);
+        let (queries, waiting) = mpsc::sync_channel::<(Query, _, _, _)>(QUERIES_MAX);
         thread::Builder::new().name("queries".into()).spawn(move || {
-            for (query, silent_peers, barred) in waiting {
+            for (query, silent_peers, is_map_silent, barred) in waiting {
                 let barred = Some(barred);
                 let (reply, outcome) = mpsc::sync_channel(1);
                 coordinator.post(Notice::Admin(Request::Status, reply));
@@ -71,6 +71,7 @@ impl Responder {
                     && let summary = (Summary {
                         erased_through,
                         silent_peers,
+                        is_map_silent,
                         barred,
                         ..Summary::from(&*status)
                     })
@@ -83,8 +84,14 @@ impl Responder {
         Ok(Self(queries))
     }
 
-    pub fn answer(&self, query: Query, silent_peers: BTreeSet<NodeId>, barred: Vec<NodeId>) {
-        _ = self.0.try_send((query, silent_peers, barred));
+    pub fn answer(
+        &self,
+        query: Query,
+        silent_peers: BTreeSet<NodeId>,
+        is_map_silent: bool,
+        barred: Vec<NodeId>,
+    ) {
+        _ = self.0.try_send((query, silent_peers, is_map_silent, barred));
     }
 }
 

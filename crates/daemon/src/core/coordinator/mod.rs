@@ -274,7 +274,12 @@ impl Coordinator {
             }
             Notice::Query(query) => {
                 let silent_peers = self.probe_peers();
-                self.responder.answer(query, silent_peers, self.members.given_up());
+                self.responder.answer(
+                    query,
+                    silent_peers,
+                    self.map.probe(),
+                    self.members.given_up(),
+                );
             }
             Notice::AskMap(request) => self.ask_map(request),
             Notice::Remember(entry) => self.map.remember(*entry),
