@@ -27,3 +27,8 @@ Case NT2r, and the test of `accept-loss` in `node::damage`.
 
 Case NT2s showed the same wrong answer in the first seconds. `locate` now also fails if a lookup at the path gives `EIO`, while one in the volume's top does not.
 `--no-follow` and HTTP promise never to wait for a volume, so they still answer from the node's map. So does `locate` while the volume above is down, when it is needed most.
+
+Both remainders were then reproduced. While the volume above is down, `locate` now asks the map itself, and fails if that is silent too (case NT2t). Only root and the node's user may read the map.
+
+The rest stays open (case NT2u). A node that has just been cut off has received exactly what a sound node in a quiet cluster has. So an answer that waits for nobody must be the same on both.
+It could only be refused on both, or each new volume would have to wait for every node of the cluster, dead ones included. The answer only routes users, and any server gives them correct results.

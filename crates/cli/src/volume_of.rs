@@ -21,7 +21,14 @@ pub fn volume_of(path: &Path) -> Result<Placement> {
     if inside == Path::new(&located.path) || is_served_by(path, located.volume) {
         return Ok(located);
     }
-    let listed = Cluster::for_reading(path).and_then(|cluster| cluster.shown_volumes());
+    expect_listed(Cluster::for_reading(path), path, &located)?;
+    Ok(located)
+}
+
+/// Fails unless the map itself has `path` in the volume in which the node has `located` it.
+fn expect_listed(cluster: Result<Cluster>, path: &Path, located: &Placement) -> Result<()> {
+    let (_, inside) = mounts::containing(path)?.context("the mount has gone")?;
+    let listed = cluster.and_then(|cluster| cluster.shown_volumes());
     let listed = listed.with_context(|| format!("cannot tell the volume of {}", safe(path)))?;
     let above = listed.iter().filter(|it| inside.starts_with(&it.path));
     ensure!(
@@ -29,7 +36,7 @@ pub fn volume_of(path: &Path) -> Result<Placement> {
         "this node's map does not have the volume of {} yet. Try again, or use another node",
         safe(path)
     );
-    Ok(located)
+    Ok(())
 }
 
 /// As [`volume_of`], for any user, and while the volume is down. A node that follows the map is then
@@ -48,10 +55,17 @@ pub fn volume_by_node(path: &Path, may_wait: bool) -> Result<Placement> {
     let top = status.mount.join(located.path.trim_start_matches('/'));
     let doubt = if status.map_down {
         fails(path).then_some("neither it nor the map answers")
+    } else if !may_wait || !fails(path) {
+        None
+    } else if fails(&top) {
+        // Only the map can tell, and not every user may read it.
+        if let cluster @ Ok(_) = Cluster::for_reading(path) {
+            expect_listed(cluster, path, &located)?;
+        }
+        None
     } else {
         // The path is tried again, since an outage may have ended meanwhile.
-        (may_wait && fails(path) && !fails(&top) && fails(path))
-            .then_some("it is closed for a volume of which this node has not heard")
+        fails(path).then_some("it is closed for a volume of which this node has not heard")
     };
     if let Some(doubt) = doubt {
         let (path, above) = (safe(path), located.path);

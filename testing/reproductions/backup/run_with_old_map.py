@@ -3,7 +3,7 @@
 
 VARIANT `path`: node 4 cannot reach etcd. VARIANT `recursive`: only its old connections hang, as after a cut, and the command is `backup run -r MOUNT`.
 VARIANT `locate`: as `path`, but the command is `locate`, which must fail or name that volume.
-VARIANT `early`: as `locate`, before the node has noticed.
+VARIANT `early`: as `locate`, before the node has noticed. `outage`: also, the volume above is down. `no-follow`: as `early`, with that option.
 Right (docs/backup.md): "`run` returns when the backups exist", so it fails, or the mail can be restored. The control leaves the connections alone.
 """
 
@@ -42,6 +42,11 @@ def case():
         proxy.open = threading.Event()
         proxy.open.set()
     must(f"emberfs volume create --primary 1 --replicas 2,3 {c.mount(1)}/v")
+    if rig.VARIANT in ("outage", "no-follow"):
+        if rig.VARIANT == "outage":
+            c.kill(1, 2)
+        code, said = say(f"emberfs locate {'--no-follow' * (rig.VARIANT == 'no-follow')} {c.mount(4)}/v/ada")
+        return bool(code) or said.rstrip().endswith("/v"), f"`locate` has exit code {code}: {said}"
     mail = deliver(f"{c.mount(1)}/v/ada", 30)
     time.sleep(0 if rig.VARIANT in ("recursive", "early") else 12)
     if rig.VARIANT in ("locate", "early"):
