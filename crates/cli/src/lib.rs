@@ -209,15 +209,26 @@ pub fn main() -> ExitCode {
             | Command::Migrate(_)),
         ) => run(command),
         (Some(dir), Command::Node(command)) => remote::run(&dir, command.forgets()),
+        // These give the usual code of a failure another meaning.
+        (Some(dir), Command::Status(_)) => {
+            return exit_code_or(status::NO_ANSWER, remote::run(&dir, None));
+        }
+        (Some(dir), Command::Fsck(_)) => {
+            return exit_code_or(fsck::Verdict::Unknown as u8, remote::run(&dir, None));
+        }
         (Some(dir), _) => remote::run(&dir, None),
     })
 }
 
 /// Prints a command's error, if it has failed, and returns the code to exit with.
 pub fn exit_code(outcome: Result<ExitCode>) -> ExitCode {
+    exit_code_or(1, outcome)
+}
+
+fn exit_code_or(failure: u8, outcome: Result<ExitCode>) -> ExitCode {
     outcome.unwrap_or_else(|error| {
         eprintln!("emberfs: {}", show::safe_lines(&format!("{error:#}")));
-        ExitCode::FAILURE
+        failure.into()
     })
 }
 

@@ -29,7 +29,7 @@ const ROWS_MAX: usize = 12;
 const PROGRAMS_MAX: usize = 5;
 /// How long to look for the paths of damaged files. `fsck` looks for as long as it takes.
 const NAMING_TIME: Duration = Duration::from_secs(3);
-const NO_ANSWER: u8 = 3;
+pub const NO_ANSWER: u8 = 3;
 
 #[derive(Args)]
 #[command(after_help = "Exits with 0 if all is well, 1 if something needs attention, 2 if some \
