@@ -656,6 +656,11 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [D2. A process with over 256 threads could read on after losing a lock, without any error](bugs/d2-many-threads-lift-a-fence.md)
 - [AR1. A restore of one volume at a time still lacked a moved home](bugs/ar1-restore-by-volumes-lacks-a-home.md)
 - [UT1. A restore of one volume filled the root volume, or failed while that was down](bugs/ut1-restore-fills-the-root-volume.md)
+- [AR1d. In its own cluster, a restore neither brought back a moved home nor warned](bugs/ar1d-moved-home-in-a-running-site.md)
+- [A restore's marker was overlooked after a rename, or stayed where nothing was missing](bugs/markers-after-other-changes.md)
+- [TT5r. `ok-to-stop` approved a primary that had just lost etcd](bugs/tt5r-ok-to-stop-just-after-a-cut.md)
+- [VL2. With Cyrus's `deliver`, a short cut bounced accepted mail](bugs/vl2-cyrus-deliver-bounces.md)
+- [VT1 and VT2. A remote `status` called an outage degraded, and an `on_move` command outlived its limit](bugs/vt1-remote-status-and-on-move.md)
 - [UT2. An interrupted creation of nested volumes could not be resumed](bugs/ut2-resume-of-nested-volumes.md)
 - [UT3. The smaller side of a partition gave up a healthy rack](bugs/ut3-smaller-side-gives-up-a-rack.md)
 - [UT5. `locate` waited out a takeover, and named the deposed primary](bugs/ut5-locate-names-a-deposed-primary.md)
