@@ -359,9 +359,9 @@ fn a_link_whose_lookup_spans_that_of_such_a_removal_finds_its_file() {
         machine.answer_oldest();
         machine.await_call(asks_for("new"));
         machine.answer_oldest();
-        let removed = removing.join().unwrap();
+        let unlinked = removing.join().unwrap();
         machine.answer_waiting(true);
-        removed.and(linking.join().unwrap())
+        unlinked.and(linking.join().unwrap())
     });
     assert_eq!(errno(linked), libc::EPERM);
 }
