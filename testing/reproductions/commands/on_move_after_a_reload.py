@@ -4,7 +4,6 @@
 Right (mail.md): "One command runs at a time, for at most 30 s." The control does not reload.
 """
 
-import os
 import time
 
 import rig

@@ -336,6 +336,9 @@ fn a_link_whose_lookup_spans_that_of_such_a_removal_finds_its_file() {
     let mut links = 1;
     machine.answer_with(move |files, call| {
         links += u32::from(asks_for("new")(call));
+        if holds_inode(call) {
+            files.set_links(call.file.inode, 2);
+        }
         let waits = asks_for("message")(call) || asks_for("new")(call) || holds_inode(call);
         let mut answer = (!waits).then(|| files.execute(call))?;
         if let Ok(Reply::Found(_, inode)) = &mut answer {

@@ -36,6 +36,11 @@ impl Files {
         self.names.entry(to).or_insert(file);
     }
 
+    /// Sets a file's count of links, which nothing else changes.
+    pub fn set_links(&mut self, file: InodeId, links: u32) {
+        self.inodes[file.0 as usize - 1].0.links = links;
+    }
+
     pub fn execute(&mut self, call: &Call) -> Answer {
         let id = call.file.inode;
         let (attributes, contents) = &mut self.inodes[id.0 as usize - 1];
