@@ -18,8 +18,19 @@ At first we applied that rule only once a lock might be lost. Such a worker's ch
 We had drawn back because `a_change_that_has_been_sent_is_made_before_the_lock_passes_on` failed. But that test ended its process before the change had been sent, and an unsent change of a dead process may be dropped.
 
 A process that is handed a descriptor whose lock is already lost can still read other files until its next change, which fails (NL2e, open).
-No fix was built. The node does not see `SCM_RIGHTS`, so while a descriptor with a lost lock is open, every read would have to wait for an inspection as changes do, and no process could use its cache.
-One forgotten descriptor would slow the whole node. A cheaper part to try first: the library tells the node when `recvmsg` has brought it a descriptor.
+The node does not see `SCM_RIGHTS`, so only a look at the reader's descriptors can tell. We built that: while any open file had a lost lock, `submit` marked reads for a new inspection as it does changes,
+and `is_in_doubt` turned the direct answers and the processes' caches off. Case NL2e then passed in five runs of five. But one forgotten descriptor slowed every stranger on the node.
+These are the means for a `stat` of a path four levels below a volume's top, in a development build on four shared cores, after a crash had cost an idle process its `flock`:
+
+| callers | without the change | with it |
+| --- | --- | --- |
+| one, under the library | 0.01 ms | 2 ms |
+| one, on the bare mount | 2 ms | 6.5 ms |
+| one with 3,000 descriptors | 4 ms | 227 ms |
+| thirty of those | 12 ms | 6.5 s |
+
+The last breaks the limit of 5 s on a healthy cluster, for as long as any user keeps such a descriptor. So we dropped the change.
+Not tried: the library could tell the node when `recvmsg` has brought it a descriptor. That would leave the bug on the bare mount.
 
 ## Cost
 
