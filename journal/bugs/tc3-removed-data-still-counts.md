@@ -27,7 +27,14 @@ Under a quota, such a call on a file with holes can wait for up to 192 reads of 
 At first the limit of 64 reads began again at each undigested write, as it does for a seek. The independent test of that fix truncated a file of 300,000 pieces, and got `EIO` after 4.3 s.
 The limit now covers a whole count. `a_truncation_waits_for_few_reads_however_many_writes_are_undigested` failed before that.
 
+## A cut amid many pieces (TC3b)
+
+With over 64 pieces on both sides of the cut, the count was still too high. A call is planned afresh after each read, so counting piece by piece without a limit takes quadratic time on the engine's thread.
+
+One read now maps 16,384 pieces, with running totals, so a plan only searches it at the ends of undigested writes. The limit of 64 reads stays.
+`a_cut_amid_tens_of_thousands_of_pieces_is_counted_exactly` is the test. Such a call can hold 25 MB of maps for each of its three counts.
+
 ## What remains
 
-With over 64 pieces on both sides of the cut, the count is still too high (TC3b). A call is planned afresh after each read, so counting without a limit would take quadratic time on the engine's thread, and could pass the call's 5 s.
-An exact count needs a query that sums a range in the store. That has not been tried.
+The count is still too high with over a million pieces, or four million extents, on both sides. The store keeps no totals, so an exact count must read every extent of the smaller side.
+No limit on that fits the call's 5 s for every file, and a truncation must not fail. A full fix needs totals in the index, which is a new format, or a recount in the background. Neither has been built.

@@ -117,14 +117,20 @@ impl<A: SharedArea> Transaction<'_, A> {
         } else if !has_holes(file) {
             return Ok(stored);
         }
-        let effort = if has_quota { Effort::Bounded } else { Effort::Cached };
-        let count = |range: Range<u64>| match self.count_data(file, range.clone(), effort) {
-            Err(Stop::Missed(Miss::Damaged(_))) => self.count_data(file, range, Effort::Cached),
-            counted => counted,
+        let count = |range: Range<u64>| match has_quota
+            .then(|| self.count_much_data(file, range.clone()))
+        {
+            None | Some(Err(Stop::Missed(Miss::Damaged(_)))) => {
+                self.count_data(file, range, Effort::Cached)
+            }
+            Some(counted) => counted,
         };
         let removed = count(range.clone())?;
         let left = stored.saturating_sub(removed.at_least);
-        if removed.at_least == removed.at_most {
+        // `stored` may be too high, so what is left is counted too if it is the shorter part.
+        let is_most =
+            range.end.min(file.inode.size).saturating_sub(range.start) > file.inode.size / 2;
+        if removed.at_least == removed.at_most && !is_most {
             return Ok(left);
         }
         Ok(left.min(count(0..range.start)?.at_most + count(range.end..file.inode.size)?.at_most))

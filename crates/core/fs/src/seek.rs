@@ -1,8 +1,9 @@
 //! `SEEK_DATA` and `SEEK_HOLE`. A hole is exactly what was never written, or has been punched.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use emberfs_types::{Errno, Query, Reading, Reply, SharedArea};
+use emberfs_types::{DataMap, Errno, Query, Reading, Reply, SharedArea};
 
 use crate::contents::require_regular;
 use crate::transaction::{File, Outcome, Transaction, require};
@@ -24,9 +25,7 @@ struct Pass {
 pub(crate) enum Effort {
     /// It waits for no read.
     Cached,
-    /// It waits for at most [`QUERIES_MAX`] reads in all. A call is planned afresh after each.
-    Bounded,
-    /// It waits for that many between any two undigested changes.
+    /// It waits for [`QUERIES_MAX`] reads between any two undigested changes.
     Whole,
 }
 
@@ -68,6 +67,44 @@ impl<A: SharedArea> Transaction<'_, A> {
         Ok(count)
     }
 
+    /// As [`Self::count_data`], for a range that may be long. It waits for at most [`QUERIES_MAX`] reads in all, each
+    /// of which maps thousands of pieces. A call is planned afresh after each, so a plan does not visit those.
+    pub fn count_much_data(&self, file: &File, range: Range<u64>) -> Outcome<DataCount> {
+        let (tail, end) = (&self.volume.tail, range.end.min(file.inode.size));
+        let (mut offset, mut count) = (range.start, DataCount::default());
+        let (mut stored, mut queries) = (Arc::<DataMap>::default(), 0..QUERIES_MAX);
+        while offset < end {
+            let changed = tail.file(file.id).and_then(|it| it.extents.first_ending_after(offset));
+            let unchanged_until = changed.as_ref().map_or(end, |(span, _)| span.start.min(end));
+            let (until, data) = match changed {
+                Some((span, is_data)) if span.start <= offset => {
+                    let until = span.end.min(end);
+                    (until, Some(if is_data { until - offset } else { 0 }))
+                }
+                _ if tail.holds_all_of(file.id) => (unchanged_until, Some(0)),
+                _ if offset < stored.end => {
+                    let until = unchanged_until.min(stored.end);
+                    (until, Some(stored.before(until) - stored.before(offset)))
+                }
+                _ if queries.next().is_some() => {
+                    // Otherwise each append would change the query, and the call would wait for another fetch.
+                    let end = if end == file.inode.size { u64::MAX } else { end };
+                    let query = Query::DataMap { inode: file.id, start: offset, end };
+                    let Reading::DataMap(map) = self.volume.read(self.area, query)? else {
+                        unreachable!("a reading is of its query's kind")
+                    };
+                    stored = map;
+                    continue;
+                }
+                _ => (unchanged_until, None),
+            };
+            count.at_least += data.unwrap_or(0);
+            count.at_most += data.unwrap_or(until - offset);
+            offset = until;
+        }
+        Ok(count)
+    }
+
     /// Whether the byte at `offset` is data, if that is known, and up to where the same holds.
     fn span_at(
         &self,
@@ -80,9 +117,7 @@ impl<A: SharedArea> Transaction<'_, A> {
         let changed = tail.file(file.id).and_then(|it| it.extents.first_ending_after(offset));
         let unchanged_until = match changed {
             Some((span, is_data)) if span.start <= offset => {
-                if effort != Effort::Bounded {
-                    pass.queries = 0;
-                }
+                pass.queries = 0;
                 return Ok((Some(is_data), span.end));
             }
             changed => changed.map_or(u64::MAX, |(span, _)| span.start),

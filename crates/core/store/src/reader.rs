@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Block, Cookie, Damage, Entry, IO_MAX, Inode, InodeId, MetaKey, Name, Query, Reading,
+    Block, Cookie, Damage, DataMap, Entry, IO_MAX, Inode, InodeId, MetaKey, Name, Query, Reading,
     SharedArea, VolumeId,
 };
 use serde::de::DeserializeOwned;
@@ -20,8 +20,11 @@ use crate::{Medium, NonBlockingRead, PackId, Rows, View, patch};
 /// How many rows are preloaded through one view, which keeps old memtables while it lives.
 const PRELOAD_STEP: usize = 4096;
 
-/// How many extents one [`Query::NextData`] passes over.
+/// How many extents one [`Query::NextData`] or [`Query::DataMap`] passes over.
 const NEXT_DATA_EXTENTS: usize = 1 << 16;
+
+/// How many pieces a [`DataMap`] has at most.
+const PIECES_MAX: usize = 1 << 14;
 
 /// Reads the shared area, while it is being digested into.
 #[derive(Clone)]
@@ -171,6 +174,9 @@ impl<V: View> VolumeView<V> {
                 Reading::Bytes(self.bytes(inode, offset, len as usize)?)
             }
             Query::NextData { inode, offset } => Reading::NextData(self.next_data(inode, offset)?),
+            Query::DataMap { inode, start, end } => {
+                Reading::DataMap(self.data_map(inode, start..end)?.into())
+            }
             Query::Meta => Reading::Meta(self.metadata()?),
         })
     }
@@ -247,6 +253,22 @@ impl<V: View> VolumeView<V> {
             }
         }
         Ok(data)
+    }
+
+    fn data_map(&self, inode: InodeId, range: Range<u64>) -> Result<DataMap, Damage> {
+        let keys = Extent::keys(self.1, inode, &range);
+        let (mut rows, mut map) = (self.0.scan(key::borrow(&keys)), DataMap::default());
+        map.end = range.end;
+        for count in 1.. {
+            let Some((key, value)) = rows.next()? else { break };
+            let (span, _) = Extent::parse(key, value)?;
+            let end = span.end;
+            if map.push(span) == PIECES_MAX || count == NEXT_DATA_EXTENTS || end >= range.end {
+                map.end = end;
+                break;
+            }
+        }
+        Ok(map)
     }
 
     fn metadata(&self) -> Result<Vec<(MetaKey, Bytes)>, Damage> {

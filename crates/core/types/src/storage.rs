@@ -263,6 +263,8 @@ pub enum Query {
     Bytes { inode: InodeId, offset: u64, len: u32 },
     /// The first stored bytes that end after `offset`, up to the next hole or some way toward it.
     NextData { inode: InodeId, offset: u64 },
+    /// Where the stored bytes lie, from `start` to `end` or some way toward it.
+    DataMap { inode: InodeId, start: u64, end: u64 },
     /// All the metadata entries, in key order.
     Meta,
 }
@@ -277,7 +279,34 @@ pub enum Reading {
     List(Vec<(Name, Entry)>),
     Bytes(Bytes),
     NextData(Option<std::ops::Range<u64>>),
+    DataMap(std::sync::Arc<DataMap>),
     Meta(Vec<(MetaKey, Bytes)>),
+}
+
+/// The pieces of data in a part of a file, with running totals.
+#[derive(Debug, Default, PartialEq, Eq, Hash)]
+pub struct DataMap {
+    /// Where that part ends.
+    pub end: u64,
+    /// Each with the bytes of all before it.
+    pieces: Vec<(std::ops::Range<u64>, u64)>,
+}
+
+impl DataMap {
+    /// Adds data that lies beyond all so far, and returns how many pieces there are.
+    pub fn push(&mut self, data: std::ops::Range<u64>) -> usize {
+        match self.pieces.last_mut() {
+            Some((last, _)) if last.end == data.start => last.end = data.end,
+            _ => self.pieces.push((data, self.before(u64::MAX))),
+        }
+        self.pieces.len()
+    }
+
+    /// How many of its bytes lie before `offset`.
+    pub fn before(&self, offset: u64) -> u64 {
+        let begun = &self.pieces[..self.pieces.partition_point(|(it, _)| it.start < offset)];
+        begun.last().map_or(0, |(last, before)| before + (last.end.min(offset) - last.start))
+    }
 }
 
 /// The shared area as the engine may use it: without ever waiting for a disk.

@@ -41,7 +41,8 @@ impl Primary {
     pub fn with_cache(cache_bytes: usize) -> Self {
         let disk = MemoryMedium::new();
         let worker = Worker::open(disk.clone()).unwrap();
-        let area = Area { reader: worker.reader(), work: Cell::new(0), is_cold: false };
+        let area =
+            Area { reader: worker.reader(), work: Cell::new(0), is_cold: false, map_reach: None };
         let epoch = Epoch(1);
         let stream = vec![Record::no_op(Position { epoch, index: Index(1) })];
         let cache = Cache::new(cache_bytes);
@@ -187,10 +188,18 @@ pub struct Area {
     pub work: Cell<usize>,
     /// Nothing of it is in memory.
     pub is_cold: bool,
+    /// How many bytes a map of a file's data covers, so that a small file stands for a huge one.
+    pub map_reach: Option<u64>,
 }
 
 impl SharedArea for Area {
     fn peek(&self, volume: VolumeId, query: &Query) -> Option<Result<Reading, Damage>> {
+        let query = &match (query, self.map_reach) {
+            (&Query::DataMap { inode, start, end }, Some(reach)) => {
+                Query::DataMap { inode, start, end: end.min(start + reach) }
+            }
+            _ => query.clone(),
+        };
         let found = self.reader.peek(volume, query).filter(|_| !self.is_cold);
         let names = if let Some(Ok(Reading::List(names))) = &found { names.len() } else { 0 };
         self.work.update(|work| work + 1 + names);

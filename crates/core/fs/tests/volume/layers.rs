@@ -333,9 +333,25 @@ fn a_damaged_sparse_file_can_be_truncated_under_a_quota() {
 }
 
 #[test]
+fn a_cut_amid_tens_of_thousands_of_pieces_is_counted_exactly() {
+    let punch =
+        |len| Op::Allocate { offset: 40_001, len, zero: true, grow: false, drop_setid: false };
+    let starts: Vec<_> = (0..120_000).step_by(200).collect();
+    for (op, left) in [(truncate(40_001), 20_002), (punch(40_000), 40_001)] {
+        let (mut primary, file) = sparse_file(&starts);
+        for offset in [101, 50_001] {
+            primary.run(file, &write(Some(offset), "b")).unwrap();
+        }
+        primary.run(file, &op).unwrap();
+        assert_eq!(primary.stat(file).stored, left, "{op:?}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "TC3b")]
-fn known_bug_a_cut_amid_hundreds_of_pieces_is_counted_exactly() {
+fn known_bug_a_cut_amid_more_pieces_than_its_reads_can_map_is_counted_exactly() {
     let (mut primary, file) = sparse_file(&[1000, 2000]);
+    (primary.area.is_cold, primary.area.map_reach) = (false, Some(2));
     primary.run(file, &truncate(1500)).unwrap();
     assert_eq!(primary.stat(file).stored, 100, "TC3b");
 }
