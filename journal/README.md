@@ -699,7 +699,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [SE8. One user could fill a node's table of processes](bugs/se8-one-user-fills-the-processes.md)
 - [ST2. A bad sector at the end of a table stopped a node for good](bugs/st2-bad-sector-in-a-table.md)
 - [ST3. A replica that had missed more than its main disk held never caught up](bugs/st3-catch-up-beyond-the-main-disk.md)
-- [Z1. A replica of a large volume keeps falling out of sync](bugs/z1-replica-relapses.md)
+- [Z1. A replica of a large volume kept falling out of sync](bugs/z1-replica-relapses.md)
 - [ST6. A disk that gave errors took the mount down](bugs/st6-failing-disk-stops-the-mount.md)
 - [ST9, DE4. An index took no writes although its disk had room again](bugs/st9-index-stays-read-only.md)
 - [ST8. A node with a hung disk stopped following the map](bugs/st8-hung-disk-stops-the-map.md)

@@ -2,7 +2,8 @@
 //!
 //! Waking a sleeping thread costs more than the rest of a replicated fsync, so a busy node polls
 //! through the gaps between calls. It sleeps when there is too little traffic to justify a core, or
-//! when other threads leave it little of its core, since the mail processes then need it more.
+//! when other threads leave it little of its core, since the mail processes then need it more. It also
+//! sleeps while digestion is behind.
 //!
 //! Processes that take turns at a file, because of its lock or the kernel's inode lock, form a
 //! *convoy*: all of them wait for the one that has just been woken. The scheduler often queues that
@@ -116,6 +117,12 @@ impl Poller {
     /// Notes a turn that had a call or a message other than a heartbeat.
     pub fn note_traffic(&mut self, now: Instant) {
         self.policy.note_traffic(now);
+    }
+
+    /// Notes that writers wait for digestion. Polling would keep the processors from that, as it has a
+    /// far lower priority.
+    pub fn note_backlog(&mut self, now: Instant) {
+        self.policy.backoff_ends = now + BACKOFF;
     }
 
     /// Notes that a file has passed from one process to the next, and that more wait their turn.
@@ -244,6 +251,23 @@ mod tests {
                 policy.note_traffic(now);
             }
         })
+    }
+
+    #[test]
+    fn a_thread_leaves_its_core_to_digestion_while_that_is_behind() {
+        let mut poller = Poller::new(Polling::Always, None);
+        poller.mode = Polling::Auto;
+        let mut polls = |ms, is_behind| {
+            let now = Instant::default() + Duration::from_millis(ms);
+            (0..DENSE).for_each(|_| poller.note_traffic(now));
+            if is_behind {
+                poller.note_backlog(now);
+            }
+            poller.policy.polls(now, Default::default)
+        };
+        let steps = [(1, false), (2, true), (90, false), (2990, false), (3000, false)];
+        let found = steps.map(|(ms, is_behind)| polls(ms, is_behind));
+        assert_eq!([found[0], found[1], found[2], found[4]], [true, false, false, true]);
     }
 
     /// The same in a convoy that comes by every 20 ms, for a few calls.

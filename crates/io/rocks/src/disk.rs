@@ -156,7 +156,8 @@ impl Disk {
     pub(crate) fn refresh_spares(&self) {
         // 256 KiB, but for a very small disk.
         let bytes_min = self.0.segment_bytes as usize / 256;
-        let copy_tables = || spare_tables::refresh(&self.0.index, bytes_min);
+        let is_urgent = || self.0.segments.writeback.is_urgent();
+        let copy_tables = || spare_tables::refresh(&self.0.index, bytes_min, is_urgent);
         // The lock also keeps two threads from copying tables at once.
         if let Err(error) = lock(&self.0.spare_manifest).refresh(self.0.index.path(), copy_tables) {
             tracing::debug!(%error, "cannot copy a file of the index");

@@ -250,6 +250,11 @@ impl Service {
         }
     }
 
+    /// Says whether the journal is filling up. Checkpoints then leave no pauses for its flushes.
+    pub fn set_urgent(&self, is_urgent: bool) {
+        self.shared.disk.segments().writeback.set_urgent(is_urgent);
+    }
+
     /// Queues a scrub behind the jobs that have been submitted. It cancels any other of its volume.
     pub fn scrub(&self, order: ScrubRequest) {
         let Queues { jobs, .. } = self.queues.as_ref().expect("the service is running");

@@ -63,7 +63,7 @@ impl SpareManifest {
         }
         add_piece(&mut pieces, &bytes);
         if is_new {
-            write_spare(index, SPARE_MANIFEST, &pieces)?;
+            write_spare(index, SPARE_MANIFEST, &pieces, || false)?;
             File::open(index.join(SPARES))?.sync_all()?;
         } else {
             let spare =

@@ -43,7 +43,7 @@ const SHARE: usize = 12;
 /// Copies at least `bytes_min` of each table that is new, and deletes the copies of those that have
 /// gone. The copies are flushed, since the newest tables are the small ones, which need them most.
 /// Only one call may run at a time.
-pub fn refresh(index: &DB, bytes_min: usize) -> io::Result<()> {
+pub fn refresh(index: &DB, bytes_min: usize, is_urgent: impl Fn() -> bool) -> io::Result<()> {
     let spares = index.path().join(SPARES);
     fs::create_dir_all(&spares)?;
     let tables = index.live_files().map_err(io::Error::other)?;
@@ -73,7 +73,7 @@ pub fn refresh(index: &DB, bytes_min: usize) -> io::Result<()> {
         let (offset, mut bytes) = (part.start as u64, vec![0; part.len()]);
         File::open(index.path().join(table))?.read_exact_at(&mut bytes, offset)?;
         let spare = checksum::prepend(&[&offset.to_le_bytes()[..], &bytes].concat());
-        write_spare(index.path(), name, &spare)?;
+        write_spare(index.path(), name, &spare, &is_urgent)?;
     }
     if has_new { File::open(spares)?.sync_all() } else { Ok(()) }
 }
@@ -87,10 +87,16 @@ fn lies_over(table: &LiveFile, other: &LiveFile) -> bool {
 }
 
 /// Creates or replaces a spare copy atomically. The caller flushes the directory.
-pub fn write_spare(index: &Path, name: impl AsRef<Path>, bytes: &[u8]) -> io::Result<()> {
+pub fn write_spare(
+    index: &Path,
+    name: impl AsRef<Path>,
+    bytes: &[u8],
+    is_urgent: impl Fn() -> bool,
+) -> io::Result<()> {
     let draft = index.join(DRAFT);
     let file = File::create(&draft)?;
-    let written = writeback::write_in_steps(&file, bytes).and_then(|()| file.sync_data());
+    let written =
+        writeback::write_in_steps(&file, bytes, is_urgent).and_then(|()| file.sync_data());
     written.inspect_err(|_| drop(fs::remove_file(&draft)))?;
     fs::rename(draft, index.join(SPARES).join(name))
 }

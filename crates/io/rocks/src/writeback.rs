@@ -10,6 +10,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
@@ -43,6 +44,8 @@ pub struct Writeback {
     synced: Condvar,
     /// Held while syncing, so that a second caller cannot return before the first has finished.
     syncing: Mutex<()>,
+    /// Set while the journal is filling up, so that a checkpoint must not pause.
+    is_urgent: AtomicBool,
 }
 
 #[derive(Default)]
@@ -92,8 +95,19 @@ impl Dirty {
 
 impl Writeback {
     pub fn new(dir: File) -> Self {
-        let (state, changed, synced, syncing) = Default::default();
-        Self { dir, state, changed, synced, syncing }
+        let (state, changed, synced, syncing, is_urgent) = Default::default();
+        Self { dir, state, changed, synced, syncing, is_urgent }
+    }
+
+    pub fn set_urgent(&self, is_urgent: bool) {
+        // Every engine thread calls this often, and a store would take the cache line from the others.
+        if self.is_urgent() != is_urgent {
+            self.is_urgent.store(is_urgent, Relaxed);
+        }
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent.load(Relaxed)
     }
 
     /// Notes a write. This must come before any row points to it.
@@ -164,19 +178,22 @@ impl Writeback {
     fn send_short_backlog(&self) {
         let end = Instant::now() + PAUSES_MAX;
         let next = || lock(&self.state).take_step_within(end - Instant::now());
-        while let Some((step, file)) = next() {
+        while !self.is_urgent()
+            && let Some((step, file)) = next()
+        {
             or_stop(sys::write_back(&file, &step));
             std::thread::sleep(PAUSE);
         }
     }
 }
 
-/// Fills a new file, and sends all but its last step to the disk, with pauses for the journal.
-pub fn write_in_steps(file: &File, bytes: &[u8]) -> io::Result<()> {
+/// Fills a new file, and sends all but its last step to the disk, with pauses for the journal. Once it
+/// `is_urgent`, the rest is left for the caller's sync.
+pub fn write_in_steps(file: &File, bytes: &[u8], is_urgent: impl Fn() -> bool) -> io::Result<()> {
     file.write_all_at(bytes, 0)?;
     let steps = bytes.len() / STEP as usize + 1;
     let pause = (PAUSES_MAX / steps as u32).clamp(PAUSE_MIN, PAUSE);
-    for end in (STEP..bytes.len() as u64).step_by(STEP as usize) {
+    for end in (STEP..bytes.len() as u64).step_by(STEP as usize).take_while(|_| !is_urgent()) {
         sys::write_back(file, &(end - STEP..end))?;
         std::thread::sleep(pause);
     }
@@ -190,6 +207,16 @@ fn or_stop(written: io::Result<()>) {
         tracing::error!(%error, "the disk failed to write a segment of the shared area");
         std::process::abort();
     }
+}
+
+#[test]
+fn an_urgent_checkpoint_leaves_its_backlog_to_the_sync() {
+    let file = Arc::new(tempfile::tempfile().unwrap());
+    let writeback = Writeback::new(file.try_clone().unwrap());
+    writeback.wrote(0, &file, 0..4 * STEP);
+    writeback.set_urgent(true);
+    writeback.send_short_backlog();
+    assert_eq!(lock(&writeback.state).backlog(), 4);
 }
 
 #[test]

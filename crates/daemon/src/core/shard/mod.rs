@@ -31,8 +31,8 @@ use emberfs_net::{Accepted, Endpoint, Lane, Net, Settings, Tls, Traffic};
 use emberfs_shm::now;
 use emberfs_shm_server::{Server, Tree};
 use emberfs_types::{
-    Call, CallId, Event, Instant, Invalidation, JournalMark, NodeId, PageCacheRole, ProcessId,
-    ShardId, StoreJob, Timestamp, Version,
+    Call, CallId, Event, Instant, Invalidation, Journal, JournalMark, NodeId, PageCacheRole,
+    ProcessId, ShardId, StoreJob, Timestamp, Version,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -48,6 +48,11 @@ use crate::activity::Activity;
 use bulk::BulkLinks;
 use inspector::Inspector;
 pub use syncs::NodeSync;
+
+/// A checkpoint begins at a quarter of the journal. Beyond this fill it is late.
+const FILL_URGENT: f64 = 0.375;
+/// Beyond this, writers are slowed.
+const FILL_BACKLOG: f64 = 0.5;
 use volume_admin::VolumeAdmin;
 
 /// A shard's tokens, counted from its first. The network has all from [`token::NET`] up.
@@ -350,6 +355,11 @@ impl Shard {
 
         if has_traffic {
             poller.note_traffic(self.now);
+            let fill = self.engine.journal_mut().fill();
+            self.common.store.set_urgent(fill >= FILL_URGENT);
+            if fill >= FILL_BACKLOG {
+                poller.note_backlog(self.now);
+            }
         }
         if self.admission.deadline() <= self.now {
             self.take_outputs(poller)?;
