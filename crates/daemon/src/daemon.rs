@@ -28,7 +28,7 @@ use crate::inheritance::{GATE_VARIABLE, PROOF_VARIABLE, inherited};
 use crate::moves::Moves;
 use crate::process::{StopSignals, start_logging};
 use crate::shared_area::{self, ENGINE_CACHE_SHARE};
-use crate::{Error, dirs, http, identity, migration, restart, slow_disks, twin};
+use crate::{Error, dirs, http, identity, journal_place, migration, restart, slow_disks, twin};
 
 /// Names a [`Bug`] to plant, in a build that can have them.
 ///
@@ -260,6 +260,7 @@ fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recove
         method: config.journal_flush,
         polls: config.polling == Polling::Always,
         faults: config.faults,
+        last_run: journal_place::run_elsewhere(config),
     };
     let attempt = || FileJournal::open(&config.journal_dir(), options);
     let opened = match attempt() {
@@ -274,6 +275,7 @@ fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recove
     };
     let (journal, mut recovery) = opened.map_err(|error| Error::Log("journal", error))?;
     dirs::make_private(&config.journal_dir(), "data_dir")?;
+    journal_place::record(config, journal.run())?;
     journal.resume_proof(inherited(PROOF_VARIABLE)?, &mut recovery)?;
     migration::add_nonces(config, &mut recovery);
     if journal.is_volatile() {

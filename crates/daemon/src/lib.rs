@@ -30,6 +30,7 @@ mod freezes;
 mod http;
 mod identity;
 mod inheritance;
+mod journal_place;
 mod metrics;
 mod migration;
 pub mod mount_point;

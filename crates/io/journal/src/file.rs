@@ -61,6 +61,9 @@ pub struct Options {
     pub polls: bool,
     /// Whether to keep what [`crate::lose_unflushed`] needs.
     pub faults: bool,
+    /// The [run](FileJournal::run) of the node's last journal, if that was in another directory. Any other
+    /// journal is out of date, so its copies keep their records, but lose their marks (R17).
+    pub last_run: Option<u64>,
 }
 
 impl Options {
@@ -70,7 +73,13 @@ impl Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { size: 256 << 20, method: FlushMethod::Direct, polls: false, faults: false }
+        Self {
+            size: 256 << 20,
+            method: FlushMethod::Direct,
+            polls: false,
+            faults: false,
+            last_run: None,
+        }
     }
 }
 
@@ -116,10 +125,13 @@ impl FileJournal {
                     } else {
                         match Log::open(medium, rand::random()) {
                             Ok(opened) if len == size => opened,
+                            Ok((old, recovery)) if !recovery.copies.is_empty() => {
+                                let mut resized = rewrite(dir, size, options.method, recovery)?;
+                                resized.0.succeed(&old);
+                                resized
+                            }
                             Ok((_, recovery)) | Err(OpenError::Damaged(recovery)) => {
-                                if recovery.damage.is_some() || recovery.copies.is_empty() {
-                                    disown_kept_journals(dir)?;
-                                }
+                                disown_kept_journals(dir)?;
                                 rewrite(dir, size, options.method, recovery)?
                             }
                             Err(error) => return Err(error),
@@ -133,6 +145,12 @@ impl FileJournal {
                 }
             },
         };
+        if options.last_run.is_some_and(|run| log.previous_run().is_none_or(|it| it.0 != run)) {
+            disown_kept_journals(dir)?;
+            if drop_marks(&mut recovery) {
+                (log, recovery) = rewrite(dir, size, options.method, recovery)?;
+            }
+        }
         lock.sync_all()?;
         let (mut read, mut gone_on, mut has_restored) = (Vec::new(), BTreeSet::new(), false);
         // Only the journals after it show that a copy has waited, so none is used before all those are read.
@@ -214,6 +232,12 @@ fn read_around_errors(dir: &Path, medium: Mapping) -> Result<Recovery, OpenError
         File::open(dir)?.sync_all()?;
     }
     Ok(recovery)
+}
+
+/// Returns whether any copy had a mark.
+fn drop_marks(recovery: &mut Recovery) -> bool {
+    let entries = recovery.copies.values_mut().filter_map(|copy| copy.metadata.as_mut());
+    entries.map(|it| usize::from(std::mem::take(&mut it.integrity.is_complete))).sum::<usize>() > 0
 }
 
 /// The kept journals by number, and so the oldest first.

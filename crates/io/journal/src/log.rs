@@ -113,8 +113,8 @@ pub struct Log<M> {
     anchor: Anchor,
     anchor_page: Range<u64>,
     reclaim: Reclaim,
-    /// As [`Self::run`], for the daemon whose entries were recovered whole.
-    previous_run: Option<u64>,
+    /// As [`Self::run`], for the daemon whose entries were recovered whole, and where those ended.
+    previous_run: Option<(u64, u64)>,
     /// Addresses: the end of the flushed entries, the start of the open batch, the next entry, and
     /// the first byte that may not be written yet.
     confirmed: u64,
@@ -162,7 +162,7 @@ impl<M: Medium> Log<M> {
             Some(_) => (anchor.tail(), Recovery::default()),
         };
 
-        let previous_run = fresh.is_none().then(|| run_id(salt, &anchor));
+        let previous_run = fresh.is_none().then(|| (run_id(salt, &anchor), end.address));
         // Both anchors name this run, so that losing either cannot bring an earlier run back.
         anchor.run = (format::checksum(seed, &[anchor.as_bytes()]) as u32).into();
         anchor.resumed = end.address.into();
@@ -339,8 +339,13 @@ impl<M: Medium> Log<M> {
         run_id(self.ring.salt, &self.anchor)
     }
 
-    pub(crate) fn previous_run(&self) -> Option<u64> {
+    pub(crate) fn previous_run(&self) -> Option<(u64, u64)> {
         self.previous_run
+    }
+
+    /// Notes that this journal was made from all that the `old` one had.
+    pub(crate) fn succeed(&mut self, old: &Self) {
+        self.previous_run = old.previous_run;
     }
 
     /// Where the open batch's entries end, or 0 if it has none.

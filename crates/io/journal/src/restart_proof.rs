@@ -40,7 +40,7 @@ impl<M: Medium> RestartProof<M> {
     pub fn resume(medium: M, log: &Log<impl Medium>, recovery: &mut Recovery) -> Self {
         let mut this = Self { medium, run: log.run(), slots: BTreeMap::new(), free: Vec::new() };
         let holds = this.get(0).is_some_and(|[run, flushed, _]| {
-            log.previous_run() == Some(run) && log.confirmed() >= flushed
+            log.previous_run().is_some_and(|(previous, end)| previous == run && end >= flushed)
         });
         for slot in (1..this.medium.size() / SLOT).rev() {
             let found = this.get(slot).filter(|_| holds).and_then(|[key, epoch, durable]| {

@@ -156,6 +156,11 @@ impl FileJournal {
         Ok(())
     }
 
+    /// Names this journal and this opening of it.
+    pub fn run(&self) -> u64 {
+        self.shared.lock().log.run()
+    }
+
     /// Another handle on the same journal, for another shard.
     pub fn share(&self) -> io::Result<Self> {
         Self::attach(self.flusher.clone())

@@ -21,7 +21,8 @@ fn on_each_medium(test: impl Fn(&Path, Options)) {
         (disk, FlushMethod::Msync, false),
         ("/dev/shm", FlushMethod::Direct, false),
     ] {
-        let options = Options { size: Options::SIZE_MIN, method, polls, faults: true };
+        let options =
+            Options { size: Options::SIZE_MIN, method, polls, faults: true, last_run: None };
         test(tempfile::tempdir_in(parent).unwrap().path(), options);
     }
 }
@@ -464,4 +465,36 @@ fn a_restart_is_proved_only_with_the_journal_that_the_last_daemon_left() {
     damaged[at] ^= 1;
     std::fs::write(&path, damaged).unwrap();
     assert_eq!(proved(), None);
+}
+
+#[test]
+fn a_journal_of_a_new_size_keeps_its_restart_proof() {
+    const CAUGHT_UP: Option<CaughtUp> = Some(CaughtUp { epoch: Epoch(3), durable: Index(1) });
+    let (dir, proof) = (tempfile::tempdir().unwrap(), FileJournal::new_proof().unwrap());
+    for (index, size) in (1..).zip([1, 2, 2, 1].map(|it| it * Options::SIZE_MIN)) {
+        let (mut journal, mut recovery) =
+            FileJournal::open(dir.path(), Options { size, ..Options::default() }).unwrap();
+        journal.resume_proof(proof.try_clone().unwrap(), &mut recovery).unwrap();
+        let found = recovery.copies.get(&VolumeId::ROOT).and_then(|copy| copy.caught_up);
+        assert_eq!(found, CAUGHT_UP.filter(|_| index > 1));
+        commit(&mut journal, index);
+        journal.note_caught_up(VolumeId::ROOT, CAUGHT_UP);
+    }
+}
+
+#[test]
+fn a_journal_that_has_been_moved_keeps_its_marks_and_one_that_was_left_behind_loses_them() {
+    let dir = tempfile::tempdir().unwrap();
+    write_marked(dir.path(), Integrity { is_complete: true, ..Integrity::default() }, &[1, 2]);
+    let start = |last_run| {
+        let options = Options { size: Options::SIZE_MIN, last_run, ..Options::default() };
+        let (journal, recovery) = FileJournal::open(dir.path(), options).unwrap();
+        assert_eq!(records(&recovery).len(), 2);
+        let metadata = recovery.copies[&VolumeId::ROOT].metadata.as_ref().unwrap();
+        (journal.run(), metadata.integrity.is_complete)
+    };
+    let (run, _) = start(None);
+    assert!(start(Some(run)).1);
+    assert!(!start(Some(run)).1, "another run has come since");
+    assert!(!start(None).1, "the marks have come back");
 }

@@ -1,0 +1,25 @@
+# VC3. A journal that `log_dir` had left behind vouched for a copy
+
+Found by the independent test of the core at 270774ff.
+
+## How it showed
+
+Nodes were given a `log_dir`, one at a time. After a power cut the setting was taken out again. The volume was healthy at once, and lacked 200 of 200 synced messages.
+
+## Cause
+
+The old journal in `data_dir` still had its marks, and nothing tied it to the shared area. So the node rolled its own disk back.
+
+## Fix
+
+A file in `data_dir` records the journal's last run and the `log_dir` of that time. If the setting has changed and the journal is not that run's, its copies lose their marks, as after damage. They keep their records for `accept-loss`.
+A journal that was moved along is that run's, and keeps them. A start with the same setting checks nothing, so a lost or old record cannot stop a volume.
+
+## Cost
+
+If the setting is changed and changed back on two nodes at once, their volumes need `accept-loss`, although it may lose nothing.
+A `data_dir` that is changed and changed back is an old disk, and on two nodes that is U5. A change under release 0.4 is noticed only once this release has run with the new setting.
+
+## Test
+
+Case VC3, and `a_journal_that_has_been_moved_keeps_its_marks…`.
