@@ -409,6 +409,8 @@ pub(crate) enum ToSession {
     StaleLockFile(InodeId),
     /// The reply to [`InSession::DropBefore`]. Since version 4.
     DroppedBefore(RequestId),
+    /// As `Ended`, from the primary that has ended the session. It had taken no call from this one on. Since version 4.
+    EndedBefore(RequestId),
 }
 
 /// A `flock`, and the call that it keeps out.

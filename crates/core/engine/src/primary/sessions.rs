@@ -90,6 +90,8 @@ pub(super) struct Session {
     pub in_progress: BTreeSet<RequestId>,
     /// See [`InSession::DropBefore`].
     pub first_request: RequestId,
+    /// This primary has taken no call from this one on.
+    first_untaken: RequestId,
     pub open_files: KnownOpen,
     pub exposure: Exposure,
 }
@@ -124,6 +126,7 @@ impl Session {
             is_recorded_closed: false,
             in_progress,
             first_request: 0,
+            first_untaken: 0,
             open_files: KnownOpen::default(),
             exposure: Exposure::having_missed(Some(LossNumber::default())),
         }
@@ -240,7 +243,10 @@ impl Primary {
         let is_leaving = self.handover == HandoverState::Leaving;
         let Some(session) = self.session_mut(node, id) else {
             if matches!(request, InSession::Renew { .. }) {
-                self.respond(node, Response::In(id, ToSession::Ended), env.shared);
+                let last = self.last_ended.get(&node);
+                let last = last.filter(|it| it.0 == id && env.shared.version >= Version::V4);
+                let ended = last.map_or(ToSession::Ended, |it| ToSession::EndedBefore(it.1));
+                self.respond(node, Response::In(id, ended), env.shared);
             }
             return;
         };
@@ -409,6 +415,7 @@ impl Primary {
     pub(super) fn accept<J: Journal, S: SharedArea>(&mut self, job: Job, env: &mut Env<'_, J, S>) {
         let session = self.sessions.get_mut(&job.node).expect("the caller found the session");
         let request_id = job.request.request_id;
+        session.first_untaken = session.first_untaken.max(request_id.saturating_add(1));
         if request_id < session.first_request {
             return;
         } else if session.in_progress.contains(&request_id) {
@@ -692,6 +699,7 @@ impl Primary {
             return false;
         }
         let (id, kept_orphans) = (session.id, session.keeps_orphans);
+        self.last_ended.insert(node, (id, session.first_untaken));
         let ending = self.append(edit, None, env);
         self.commits.set_min_dependency(ending);
         self.sessions.remove(&node);

@@ -33,6 +33,10 @@ pub struct Holdings {
 }
 
 impl Holdings {
+    pub fn is_empty(&self) -> bool {
+        self.locks.is_empty() && self.lock_files.is_empty()
+    }
+
     pub fn locked(
         &mut self,
         call: &Call,

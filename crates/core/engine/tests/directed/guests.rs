@@ -352,3 +352,63 @@ fn a_guest_that_was_paused_in_a_lone_pre_vote_claims_nothing_on_the_pre_votes_th
     rig.run(Duration::from_secs(4));
     assert_eq!((rig.entry().primary, rig.entry().epoch.0), (A, 1));
 }
+
+/// A guest without a copy has synced a write, and is then paused until its session has ended.
+fn with_paused_client(prepare: impl FnOnce(&mut Rig, Open)) -> (Rig, Open) {
+    let mut rig = Rig::of_guests();
+    rig.set_version(emberfs_types::Version::V4);
+    let open = rig.create(crate::rig::D);
+    rig.call(open, append("a")).unwrap();
+    rig.call(open, Op::Sync).unwrap();
+    prepare(&mut rig, open);
+    rig.paused = vec![open.node];
+    rig.run(10 * SECOND);
+    rig.paused.clear();
+    rig.heal();
+    (rig, open)
+}
+
+fn contents(rig: &mut Rig, open: Open) -> Reply {
+    let reader = rig.open(C, open.file);
+    rig.call(reader, READ).unwrap()
+}
+
+#[test]
+fn a_change_just_after_a_pause_that_the_clock_has_missed_is_made_in_the_next_session() {
+    let (mut rig, open) = with_paused_client(|_, _| {});
+    rig.call(open, append("b")).unwrap();
+    rig.call(open, Op::Sync).unwrap();
+    assert_eq!(contents(&mut rig, open), Reply::Data("ab".into()));
+}
+
+#[test]
+fn a_change_that_the_primary_took_before_such_a_pause_is_not_made_again() {
+    let mut change = None;
+    let (mut rig, open) = with_paused_client(|rig, open| {
+        rig.lose(|_, _, message| message.contains("CallReply"));
+        change = Some(rig.begin(open, append("b")));
+        rig.run(10 * ROUND_TRIP);
+    });
+    assert_eq!(rig.finish(change.unwrap()), Err(Errno::EIO));
+    assert_eq!(contents(&mut rig, open), Reply::Data("ab".into()));
+}
+
+#[test]
+fn a_change_under_a_lock_that_such_a_pause_has_ended_is_never_made() {
+    let (mut rig, open) = with_paused_client(|rig, open| {
+        rig.call(open, set(open, LockMode::Exclusive, false)).unwrap();
+    });
+    assert_eq!(rig.call(open, append("b")), Err(Errno::EIO));
+    assert_eq!(contents(&mut rig, open), Reply::Data("a".into()));
+}
+
+/// `VC1r`.
+#[test]
+#[should_panic(expected = "a bystander is fenced")]
+fn known_bug_a_bystanders_change_is_made_although_such_a_pause_has_ended_a_lock_of_its_node() {
+    let (mut rig, open) = with_paused_client(|rig, open| {
+        let holder = rig.create(open.node);
+        rig.call(holder, set(holder, LockMode::Exclusive, false)).unwrap();
+    });
+    assert!(rig.call(open, append("b")).is_ok(), "a bystander is fenced");
+}
