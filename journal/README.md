@@ -557,6 +557,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [TC1. A replaced server that booted again counted as the same copy](bugs/tc1-replaced-server-boots-again.md)
 - [TC1d. A peer that heard only the replaced server counted it](bugs/tc1d-map-names-the-server.md)
 - [VC1. After a pause that its clock had missed, a guest's next change gave `EIO`](bugs/vc1-guest-writes-in-an-expired-session.md)
+- [VC4. A busy primary with distant replicas could not leave its full disk](bugs/vc4-distant-primary-stays-on-a-full-disk.md)
 - [VC2. A new `journal_mb` threw away the restart proof](bugs/vc2-resized-journal-loses-its-proof.md)
 - [VC3. A journal that `log_dir` had left behind vouched for a copy](bugs/vc3-journal-left-behind.md)
 - [TC1h. A revocation blocked every claim of a node whose watch could not start](bugs/tc1h-revocation-blocks-claims.md)

@@ -272,3 +272,12 @@ fn a_cancelled_replacement_leaves_nothing_on_the_newcomer_and_can_be_begun_again
     world.run_until(ms(60_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
     expect_identical_copies(&mut world);
 }
+
+#[test]
+fn a_busy_primary_leaves_its_full_disk_although_a_round_trip_is_long() {
+    let mut world = running();
+    world.weather.delay = ms(50);
+    world.run(ms(1000));
+    world.set_space_low(A, true);
+    expect_primary(&mut world, &[B, C], ms(4000));
+}
