@@ -177,8 +177,7 @@ fn open(
         }
         None => (open_journal(config)?, None),
     };
-    let metadata_entries = recovery.copies.values().filter_map(|copy| copy.metadata.as_ref());
-    let held = metadata_entries.map(|metadata| metadata.placement.clone());
+    let held = recovery.copies.values().filter_map(|it| Some(it.metadata.clone()?.placement));
     let mut memory = emberfs_map::KnownEntries::open(held, twin::members_file(config));
     memory.lacks_journal = absence.is_some();
     let server = absence.is_none().then(|| twin::server_id(config)).transpose()?;
