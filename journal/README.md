@@ -665,6 +665,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [TT5r. `ok-to-stop` approved a primary that had just lost etcd](bugs/tt5r-ok-to-stop-just-after-a-cut.md)
 - [VL2. With Cyrus's `deliver`, a short cut bounced accepted mail](bugs/vl2-cyrus-deliver-bounces.md)
 - [VT1 and VT2. A remote `status` called an outage degraded, and an `on_move` command outlived its limit](bugs/vt1-remote-status-and-on-move.md)
+- [`undelete` brought back a delivery's name in `tmp`, and then took that for the message](bugs/undelete-revives-a-deliverys-name.md)
 - [UT2. An interrupted creation of nested volumes could not be resumed](bugs/ut2-resume-of-nested-volumes.md)
 - [UT3. The smaller side of a partition gave up a healthy rack](bugs/ut3-smaller-side-gives-up-a-rack.md)
 - [UT5. `locate` waited out a takeover, and named the deposed primary](bugs/ut5-locate-names-a-deposed-primary.md)

@@ -27,7 +27,7 @@ use crate::cluster::Cluster;
 use crate::show::safe;
 use crate::times::parse_since;
 use crate::{print, show, status};
-use filed::{InFolders, folder_of};
+use filed::{InFolders, folder_of, is_for_deliveries};
 use long_paths::{BYTES_MAX, DEPTH_MAX, is_too_long, reach, symlink_metadata};
 
 /// Dovecot gives a Maildir's folder this name before it empties it. It never shows such a directory, and
@@ -218,13 +218,14 @@ fn list(dir: &Path, is_wanted: impl Fn(&Path) -> bool) -> Result<Vec<(PathBuf, F
     entries.map(|entry| describe(entry?)).collect()
 }
 
-/// The files of a volume that have a name below `path`.
+/// The files of a volume that have a name below `path`, other than in a Maildir's `tmp`.
 fn files_below(path: &Path, volume: VolumeId) -> Result<BTreeSet<InodeId>> {
     let (mut files, mut waiting) = (BTreeSet::new(), vec![path.to_owned()]);
     while let Some(dir) = waiting.pop() {
+        let is_seen = !is_for_deliveries(&dir);
         for (path, id, is_directory) in list(&dir, |_| true)? {
             if id.volume == volume {
-                files.insert(id.inode);
+                files.extend(is_seen.then_some(id.inode));
                 waiting.extend((is_directory && !is_too_long(&path)).then_some(path));
             } else {
                 eprintln!(

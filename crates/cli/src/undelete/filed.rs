@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use emberfs_types::{InodeId, Kind, Removal};
 
-use super::{Directory, MAILDIR_STAGES, Undelete, is_too_long, list};
+use super::{Directory, MAILDIR_STAGES, Undelete, is_too_long, list, symlink_metadata};
 
 /// Files, each with a [folder](folder_of).
 pub type InFolders = BTreeSet<(InodeId, PathBuf)>;
@@ -22,12 +22,19 @@ pub fn folder_of(dir: &Path) -> PathBuf {
     dir.parent().filter(|_| is_stage).unwrap_or(dir).into()
 }
 
+/// Whether this is a Maildir's `tmp`, in which no user sees a message.
+pub fn is_for_deliveries(dir: &Path) -> bool {
+    let [first, later @ ..] = MAILDIR_STAGES;
+    dir.ends_with(first) && later.iter().all(|it| symlink_metadata(&dir.with_file_name(it)).is_ok())
+}
+
 impl Undelete {
     /// A message that has come back may have been renamed within its Maildir, and removed again. So of its
-    /// removals from these directories, which have one parent, only those of its last name count.
+    /// removals from these directories, which have one parent, only those of its last name count. Nor does
+    /// the name in `tmp` that its delivery has removed.
     pub(super) fn drop_earlier_names<'a>(
         &mut self,
-        directories: impl Iterator<Item = &'a Directory>,
+        directories: impl Iterator<Item = &'a Directory> + Clone,
     ) {
         let is_stage = |it: &&Directory| {
             it.path.starts_with(&self.path)
@@ -40,7 +47,7 @@ impl Undelete {
                 .chain(it.id.map(|id| id.inode))
                 .map(|number| (number, &it.path))
         };
-        let numbers: Vec<_> = directories.filter(is_stage).flat_map(numbers).collect();
+        let numbers: Vec<_> = directories.clone().filter(is_stage).flat_map(numbers).collect();
         // A copy in the same folder is a link with another unique name.
         let message = |it: &Removal| {
             let unique = it.name.as_bytes().split(|byte| b":,".contains(byte)).next();
@@ -49,8 +56,13 @@ impl Undelete {
         let mut all: Vec<_> =
             numbers.iter().filter_map(|it| self.removals.get(&it.0)).flatten().collect();
         all.sort_by_key(|it| it.span.start);
+        let last_removed: BTreeMap<_, _> = all.iter().map(|it| (it.inode, it.span.start)).collect();
         let last: BTreeMap<_, _> =
             all.into_iter().map(|it| (message(it), it.name.clone())).collect();
+        for id in directories.filter(|it| is_for_deliveries(&it.path)).filter_map(|it| it.id) {
+            let all = self.removals.entry(id.inode).or_default();
+            all.retain(|it| last_removed.get(&it.inode) < Some(&it.span.start));
+        }
         for (number, dir) in numbers {
             let all = self.removals.entry(number).or_default();
             let dropped = all.extract_if(.., |it| last[&message(it)] != it.name);

@@ -49,3 +49,18 @@ fn a_filed_message_stays_out_of_only_the_folder_that_it_has_left() {
         "./.Old/cur/1\n./.Old/cur/2\n./.Work/cur/1\n./.Work/cur/2\n"
     );
 }
+
+#[test]
+fn the_name_that_a_delivery_has_used_neither_comes_back_nor_stands_for_the_message() {
+    let cluster = healthy(builder());
+    let (mount, home) = (cluster.mount(1), cluster.mount(1).join("ada"));
+    cluster.emberfs(&[&"volume", &"set", &mount, &"--keep-deleted=1d"]).unwrap();
+    shell(&mount, "mkdir -p ada/tmp ada/new ada/cur");
+    shell(&home, "echo 1 > tmp/1; ln tmp/1 new/a; rm tmp/1 new/a; echo 2 > tmp/2; rm tmp/2");
+    json_of(&mut undelete(&home));
+    let files = "find . -type f | LC_ALL=C sort";
+    assert_eq!(shell(&home, files), "./new/a\n./tmp/2\n");
+    shell(&home, "ln new/a tmp/1; rm new/a");
+    json_of(&mut undelete(&home));
+    assert_eq!(shell(&home, files), "./new/a\n./tmp/1\n./tmp/2\n");
+}
