@@ -631,6 +631,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [UL3. An old library gives false errors for changes in an open directory](bugs/ul3-old-library-in-open-directory.md)
 - [VL3. A watch got no `IN_DELETE_SELF` if the directory above it had gone too](bugs/vl3-watch-below-a-removed-directory.md)
 - [VL5. A stop or a kill in a repeated `flock` gave the lock away](bugs/vl5-stop-gives-a-flock-away.md)
+- [VL6. A watcher whose main thread had exited heard nothing](bugs/vl6-watcher-without-main-thread.md)
 - [LI2r, J5, J6. Three suspected bugs of the library](bugs/li2r-suspects-in-the-library.md)
 - [TL4. A cut during an expunge mangled another message of an mbox](bugs/tl4-cut-mangles-mbox.md)
 - [BM7. A slow `open` can miss a removed file](bugs/bm7-open-misses-a-removed-file.md)

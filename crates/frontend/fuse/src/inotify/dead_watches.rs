@@ -26,13 +26,13 @@ pub fn take_untold_watches(runtime_dir: &Path) -> bool {
 
 /// Ends a process's watches on the FUSE mounts that have one of these devices, if that `is_dead`.
 pub fn end_watches(pid: u32, devices: &[u64], is_dead: impl Fn(u64) -> bool) -> io::Result<()> {
-    for number in inotify_descriptors(pid)? {
-        let process = pidfd_open(
-            emberfs_host::pid(pid).ok_or(io::ErrorKind::NotFound)?,
-            PidfdFlags::empty(),
-        )?;
+    const PIDFD_THREAD: PidfdFlags = PidfdFlags::from_bits_retain(libc::O_EXCL.cast_unsigned());
+    let (thread, numbers) = inotify_descriptors(pid)?;
+    for number in numbers {
+        let owner =
+            pidfd_open(emberfs_host::pid(thread).ok_or(io::ErrorKind::NotFound)?, PIDFD_THREAD)?;
         let number = number.parse().map_err(io::Error::other)?;
-        let Ok(copy) = pidfd_getfd(process, number, PidfdGetfdFlags::empty()) else { continue };
+        let Ok(copy) = pidfd_getfd(owner, number, PidfdGetfdFlags::empty()) else { continue };
         let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", copy.as_raw_fd()))?;
         // A device is judged after its watches were read, since a new file system can take its number at any time.
         for &device in devices {

@@ -258,17 +258,30 @@ fn device_of(path: &Path) -> io::Result<u64> {
 
 /// The inodes on a device that a process watches, if it has an inotify descriptor. Fails if it has exited.
 fn watched_by(pid: u32, device: u64) -> io::Result<Option<FxHashSet<FileId>>> {
-    let (mut files, descriptors) = (FxHashSet::default(), inotify_descriptors(pid)?);
+    let (mut files, (thread, descriptors)) = (FxHashSet::default(), inotify_descriptors(pid)?);
     for fd in &descriptors {
-        let info = fs::read_to_string(format!("/proc/{pid}/fdinfo/{fd}")).unwrap_or_default();
+        let info = fs::read_to_string(format!("/proc/{thread}/fdinfo/{fd}")).unwrap_or_default();
         files.extend(info.lines().filter_map(|line| parse_watch(line, device)));
     }
     Ok((!descriptors.is_empty()).then_some(files))
 }
 
-pub(super) fn inotify_descriptors(pid: u32) -> io::Result<Vec<String>> {
+/// A live thread of a process, and its inotify descriptors. The main thread has none once it has exited.
+pub(super) fn inotify_descriptors(pid: u32) -> io::Result<(u32, Vec<String>)> {
+    let of = |thread| inotify_descriptors_of(thread).map(|found| (thread, found));
+    of(pid).or_else(|error| {
+        if error.kind() != io::ErrorKind::NotFound {
+            return Err(error);
+        }
+        let names = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
+        let threads = names.filter_map(|it| it.file_name().to_str()?.parse().ok());
+        threads.filter(|&it| it != pid).find_map(|it| of(it).ok()).ok_or(error)
+    })
+}
+
+fn inotify_descriptors_of(thread: u32) -> io::Result<Vec<String>> {
     let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
-    let mut dir = Dir::new(rustix::fs::open(format!("/proc/{pid}/fd"), flags, Mode::empty())?)?;
+    let mut dir = Dir::new(rustix::fs::open(format!("/proc/{thread}/fd"), flags, Mode::empty())?)?;
     let (mut found, mut has_any) = (Vec::new(), false);
     while let Some(Ok(entry)) = dir.read() {
         let mut link = [0; 20];
