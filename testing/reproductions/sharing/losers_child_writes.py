@@ -4,7 +4,7 @@
 A process on node 2 locks `file.lock` with fcntl, opens `file`, and has `cat` write to that descriptor, as a filter or a compressor would.
 Node 2 is cut off until node 3 has taken the lock and synced a record. After the cut, `cat` gets its input.
 VARIANT is mount (the default) or library. With `-inherited` after that, the holder's parent has opened `file`.
-With `-exit`, the holder exits after the cut and before `cat` writes.
+With `-exit`, the holder exits after the cut and before `cat` writes. With `-own`, the child opens `file` itself.
 Right: node 3's record is still there. The control uses flock.
 """
 
@@ -18,7 +18,7 @@ HOLDER = """
 import fcntl, os, subprocess
 own, lock = {given} or os.open('{near}', os.O_RDWR), os.open('{near}.lock', os.O_RDWR)
 {lock}(lock, fcntl.LOCK_EX)
-cat = subprocess.Popen('cat', stdin={source}, stdout=own, pass_fds=[lock])
+cat = subprocess.Popen({child}, stdin={source}, stdout=own, pass_fds=[lock])
 print('ready', flush=True)
 cat.wait()
 """
@@ -34,8 +34,9 @@ def case():
     lock = "fcntl.flock" if rig.CONTROL else "fcntl.lockf"
     given = os.open(near, os.O_RDWR) if twist == "inherited" else None
     source, feed = os.pipe()
+    child = ["sh", "-c", f"exec cat 1<> {near}"] if twist == "own" else ["cat"]
     holder = subprocess.Popen(
-        [sys.executable, "-c", HOLDER.format(near=near, given=given, source=source, lock=lock)],
+        [sys.executable, "-c", HOLDER.format(near=near, given=given, source=source, lock=lock, child=child)],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         stderr=subprocess.PIPE,
