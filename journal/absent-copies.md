@@ -38,5 +38,5 @@ If they do not fit, the mount waits as it did before.
 
 - The whole index is still copied, so its volumes have two copies for that long. After ten minutes their copies are rebuilt elsewhere. Rewriting only the damaged range would avoid that.
 - An index that cannot even be opened is found by the start itself, which then rebuilds it before it serves.
-- A disk counts as failed only if its file system refuses to open a file for writing, as ext4 and XFS do after an error in their own journals. One that hangs still stops the start.
+- A disk counts as failed only if its file system refuses to open a file for writing, as ext4 and XFS do after an error in their own journals. One that hangs still stops the start (J10). Case J10 shows that. A fix must leave a thread behind in the disk, which may later take the lock and open the journal, and none has been built.
 - The supervisor needs `data_dir` to start, since it must record there that the recovery table is new.

@@ -58,6 +58,7 @@ Found by reading, and not reproduced. None loses data or gives a wrong answer.
 
 - A primary repairs itself by handing over to a sound replica. While some file is damaged on all three
   there is none, so later damage on the primary gives `EIO` until that file is removed or the volume moved.
+  That was J11. A primary now fetches its own repairs, and `a_block_that_is_lost_everywhere_does_not_keep_the_primary_from_repairing_another` rules it out.
 - A repair that takes longer than its volume takes to write half a journal waits for a quieter time.
 
 ## Tried, and judged safe

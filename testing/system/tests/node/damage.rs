@@ -287,6 +287,24 @@ fn a_block_that_is_lost_everywhere_fails_alone_and_is_named() {
 }
 
 #[test]
+fn a_block_that_is_lost_everywhere_does_not_keep_the_primary_from_repairing_another() {
+    let cluster = small_cluster().start().unwrap();
+    let files = [1, 2].map(|it| (cluster.mount(1).join(it.to_string()), mail(it, 100_000)));
+    for (path, bytes) in &files {
+        deliver(path, bytes).unwrap();
+    }
+    push_out_of_journals(&cluster, &[1, 2, 3]);
+    let [(lost, lost_bytes), (later, later_bytes)] = &files;
+    spoil_everywhere(&cluster, &lost_bytes[8192..][..200]);
+    assert_eq!(fs::read(lost).unwrap_err().raw_os_error(), Some(libc::EIO));
+
+    let block = &later_bytes[8192..][..200];
+    spoil(&segments(&cluster, 1), block);
+    assert!(fs::read(later).unwrap() == *later_bytes);
+    wait_for_repair(&cluster, 1, block);
+}
+
+#[test]
 fn a_replaced_copy_keeps_the_last_sound_block_through_restarts_until_it_is_moved_back() {
     let cluster = small_cluster().nodes(4).start().unwrap();
     let (mount, message) = (cluster.mount(1), mail(1, 3000));
