@@ -29,6 +29,10 @@ Both polls now read their arguments in every process that has used the mount. Ca
 
 The [race with `dup2`](library-descriptor-numbers.md#what-remains) is real, and stays open as case J5c.
 
+**A failed attempt.** We counted the upgrades that are under way. With threads, a `dup2` onto a number that was closed or had `FD_CLOEXEC` waited until there was none, and gave `EBUSY` after 5 s. Case J5c then passed in five runs of five.
+But an open number does not show whose it is, so healthy calls waited too. Beside 16 threads that upgraded files, three of five copies onto the program's own descriptors failed after 5 s. Without the change, all of 1,139 succeeded, each within 28 ms.
+Holding new upgrades back for a waiting `dup2` would make every thread wait for one volume's outage. A mark on each such number would still miss the moment between `open`'s return and the mark. We kept neither.
+
 ## J6: a mount that the table lacks
 
 This is no bug of its own. Case J6 hides `/proc/self/mountinfo` from a process under the library, and compares 1,000 seeded steps with tmpfs. No result differs.

@@ -15,8 +15,12 @@ The supervisor ended the mount before it killed the programs in `fail_stop`. The
 The supervisor also kills them before it ends the mount. And the library kills its own process if a call gives one of those errors and the mount is found dead.
 A program without the library, or one that has never reached the node, still sees the errors of a node that was killed whole.
 So do calls that pass no hook, such as `fflush`, and reads that the gate fails with `EPERM` (BF6, open).
-No fix was built. Only the kernel can kill a program once the node is gone, so the design to try is a pipe from the supervisor, on which the library sets `O_ASYNC` with `SIGKILL` as its signal.
-Nothing orders the pipe's close before the connection's abort, so that would narrow the gap without closing it. A program without the library would need a launcher to do the same.
+Only the kernel can kill a program once the node is gone. We tried that in a prototype outside the library: each writer connected to the supervisor, and set `O_ASYNC` on that socket with `SIGKILL` as its signal.
+In six kills of the whole node, in both orders, all 24 writers ended by that signal. It is not in the product, for these reasons:
+
+- The signal also comes at an orderly stop, to a program that has nothing open on the mount, which case BF4 forbids. The supervisor would need both ends of every such socket to prevent that.
+- Nothing orders the socket's close before the connection's abort.
+- A program without the library runs none of our code, and would need a launcher.
 
 At first a socket's own `ENOTCONN` could kill or stall the program too (case BF4). Calls on sockets are now left out.
 
