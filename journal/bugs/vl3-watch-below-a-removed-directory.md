@@ -12,13 +12,11 @@ The kernel raises that event as it drops the last dentry, so the notifier walks 
 
 ## Fix
 
-The notifier closes the file before the walk, in a rescan too. It costs nothing.
+The notifier closes the file before the walk, in a rescan too.
 
-## What remains
-
-VL3b: a program that has the file open keeps its dentry in the same way, and the watch then gets only `IN_ATTRIB`.
-The design to try reads the parent's id from a connectable file handle, and has the daemon send `FUSE_NOTIFY_INVAL_ENTRY`, which needs no path. It has not been built.
+A program that has the file open keeps its dentry in the same way (VL3b). The notifier then looks the name up from the dentry's own parent, which it gets by `..`, or for a file from a connectable file handle.
+The session lets it search that parent even if it has been removed. Moving a directory's dentry into the echo directory worked too, but would have given a process inside it a false `..`.
 
 ## Test
 
-Case VL3 failed before the fix. Case VL3b is an expected failure.
+Cases VL3 and VL3b, which failed before their fixes.

@@ -4,6 +4,8 @@ or after it has renamed the parent. Right: within 10 s each watch gets IN_DELETE
 Control: the parent stays where it is. Variant `all` asks for every event, `local` makes the changes on node 2, and `lib` watches under the library.
 In `open`, the watcher has each file or directory open until it has had IN_ATTRIB for it."""
 
+import os
+import signal
 import struct
 import time
 
@@ -16,6 +18,15 @@ STEPS = {
     "mv and rmdir": ("mkdir -p d/x", "mv d e; rmdir e/x", "rmdir d/x"),
 }
 ATTRIB, DELETE_SELF, IGNORED, MASK = 4, 0x400, 0x8000, 0xFC6 if rig.VARIANT in ("all", "open") else 0x400
+
+
+def stop_notifier(watched, watcher, fd):
+    """So the events are raised only after every directory has gone."""
+    os.utime(watched)
+    rig.until("an event", lambda: not rig.failed(watcher.ask(f"os.read({fd}, 65536)")))
+    pids = [int(it) for it in os.listdir("/proc") if it.isdigit() and b"notifier" in rig.contents(f"/proc/{it}/cmdline")]
+    [os.kill(pid, signal.SIGSTOP) for pid in pids]
+    return pids
 
 
 def case():
@@ -31,8 +42,10 @@ def case():
     opened = dict(zip(STEPS, (watcher.must(f"os.open('{it}', os.O_RDONLY)") for it in paths), strict=False))
     time.sleep(2)
     [watcher.ask(f"os.read({fd}, 65536)") for fd in fds.values()]
+    stopped = stop_notifier(f"{cluster.mount(3)}/v/0/d/x", watcher, fds["rm -r, a directory"]) if opened else []
     for i, steps in enumerate(STEPS.values()):
         rig.must(f"cd {cluster.mount(2 if rig.VARIANT == 'local' else 3)}/v/{i} && {steps[1 + rig.CONTROL]}")
+    [os.kill(pid, signal.SIGCONT) for pid in stopped]
 
     def are_all_told():
         for name, fd in fds.items():

@@ -55,6 +55,8 @@ enum Finding {
     File,
     Directory,
     Truth,
+    /// The truth, in a directory that can be searched although it may have been removed.
+    TruthInRemoved,
 }
 
 impl Finding {
@@ -62,13 +64,13 @@ impl Finding {
         match self {
             Self::File => Some(Kind::File),
             Self::Directory => Some(Kind::Directory),
-            Self::Nothing | Self::Truth => None,
+            Self::Nothing | Self::Truth | Self::TruthInRemoved => None,
         }
     }
 
     /// `None` unless the request is the notifier's.
     fn of(header: &abi::InHeader) -> Option<Self> {
-        let all = [Self::Nothing, Self::File, Self::Directory, Self::Truth];
+        let all = [Self::Nothing, Self::File, Self::Directory, Self::Truth, Self::TruthInRemoved];
         let finding = all.into_iter().find(|&it| it as u32 == header.gid)?;
         (header.uid == geteuid().as_raw()).then_some(finding)
     }
@@ -108,7 +110,7 @@ pub struct Inotify {
     found: [FxHashMap<Dentry, FileId>; 2],
     /// The notifier's unanswered lookups. It keeps no dentry that it is given.
     own_lookups: FxHashSet<u64>,
-    /// The notifier's unanswered changes of times and lookups by number, each with its file and what the kernel takes that for.
+    /// The notifier's unanswered changes of times, lookups by number and checks of removed directories, each with its file and what the kernel takes that for.
     touches: FxHashMap<u64, (FileId, Kind)>,
 }
 
@@ -142,7 +144,9 @@ impl Inotify {
                 self.note_rename(renamed(header, args));
                 return false;
             }
-            (_, None) | (opcode::LOOKUP, Some(Finding::Truth)) => return false,
+            (_, None) | (opcode::LOOKUP, Some(Finding::Truth | Finding::TruthInRemoved)) => {
+                return false;
+            }
             (opcode::LOOKUP, Some(_))
                 if header.node == FileId::ROOT.number()
                     && Arguments(args.0).string() == Ok(ECHO_DIRECTORY.as_bytes()) =>
@@ -182,6 +186,9 @@ impl Inotify {
         match header.opcode {
             opcode::GETATTR if call.handle.is_none() && Finding::of(header).is_none() => {
                 self.suspects.note_check(header.pid, call.caller.process.pid);
+            }
+            opcode::GETATTR if Finding::of(header) == Some(Finding::TruthInRemoved) => {
+                self.touches.insert(header.unique, (call.file, Kind::Directory));
             }
             opcode::LOOKUP if Finding::of(header).is_some() => {
                 self.own_lookups.insert(header.unique);

@@ -153,7 +153,9 @@ impl Echo {
                 return Ok(());
             }
             drop(file);
-            self.drop_dentry((number, kind), last.insert(path))?;
+            let path = last.insert(path);
+            self.drop_dentry((number, kind), path)?;
+            _ = drop_from_parent(number, path);
             match (kind != FileType::Directory).then(|| sys::open_node(number)) {
                 Some(Ok(next)) => file = next,
                 _ => return Ok(()),
@@ -197,6 +199,21 @@ impl Echo {
         // Somebody has made a directory of such a name, and another rescan would fail too.
         come_and_go().or_else(|error| (error == Errno::NOMEM).then_some(()).ok_or(error))
     }
+}
+
+/// Drops a dentry that still has this path, since a program kept it while a directory above it was dropped.
+fn drop_from_parent(node: u64, path: &CStr) -> Result<()> {
+    let file = sys::open_node(node).map_err(|it| errno(&it))?;
+    if is_dropped(path) || *path_of(&file)? != *path {
+        return Ok(());
+    }
+    find(Finding::TruthInRemoved)?;
+    let parent = if kind_of(&file)? == FileType::Directory {
+        look_up(&file, "..")?
+    } else {
+        sys::parent_node(file.as_fd()).and_then(sys::open_node).map_err(|it| errno(&it))?
+    };
+    look_up(parent, path.to_bytes().rsplit(|&it| it == b'/').next().unwrap_or_default()).map(drop)
 }
 
 /// The kernel reports a change of the modification time alone as a write.
