@@ -13,12 +13,16 @@ The library's write could wait without limit, so signals were open during it, an
 | Hold signals back, and look for them, as a wait for a lock does. | With threads, the kernel gives the signal to another thread, and the transfer is never interrupted. |
 | Write without waiting, and wait in `ppoll`. | Named pipes and terminals have no such write. And `ppoll` does not say whether the handler had `SA_RESTART`. |
 
-We built the third, in `client/src/sending.rs`. Signals are blocked, each write has `RWF_NOWAIT`, and the offset is set before any wait.
-If the program has both kinds of handler, the wait lets in those without `SA_RESTART`, and the others every 20 ms. So it knows which kind has run, and begins afresh or gives `EINTR`.
+We built the third, in `client/src/sending.rs`. Signals are blocked, no write waits, and the offset is set before any wait.
+If the program has both kinds of handler, the wait lets in those without `SA_RESTART`, and the others every 50 ms. So it knows which kind has run, and begins afresh or gives `EINTR`.
 
-**Cost.** A transfer to a terminal or a named pipe is left to the kernel, which refuses a writable source. A wait reads every signal's action. A transfer with an offset of its own, as Dovecot makes, is unchanged.
+**Cost.** A terminal is written byte by byte, at about 70 KB a second on a busy machine, and a wait reads every signal's action. A transfer with an offset of its own, as Dovecot makes, is unchanged.
 
 **Test.** Case LI2r, and case LI2s for a full socket. Both failed before the fix, and pass on the bare mount.
+
+**Repairs.** The independent test of this fix found two regressions. Named pipes and terminals lack `RWF_NOWAIT`, and we had left them to the kernel, which refuses a writable source (XL1).
+A named pipe now gets its pages by `vmsplice`, and a device is polled first. If another writer then takes a terminal's last room, signals wait until it has more.
+And no poll reports that a full Unix socket has been shut down, so the wait never ended (XL2). It now tries its write again every 50 ms. Both have a case, which failed before its repair.
 
 ## J5: the library's numbers
 

@@ -183,19 +183,19 @@ impl BlockedSignals {
             .filter(|&it| unsafe { libc::sigismember(&raw const self.0, it) } == 0)
     }
 
-    /// Waits until a descriptor can be written, and returns false after `limit`. Meanwhile it lets in the program's
+    /// Waits until a descriptor can be written, or `limit` has passed. Meanwhile it lets in the program's
     /// signals, except those that are `held`. It gives `EINTR` once a handler has run, and is a cancellation point.
     pub fn wait(
         &self,
         fd: Option<BorrowedFd>,
-        limit: Option<Duration>,
+        limit: Duration,
         held: fn(c_int) -> bool,
-    ) -> Result<bool, Errno> {
+    ) -> Result<(), Errno> {
         unsafe extern "C-unwind" {
             fn ppoll(
                 fds: &mut libc::pollfd,
                 count: libc::nfds_t,
-                limit: Option<&libc::timespec>,
+                limit: &libc::timespec,
                 mask: &libc::sigset_t,
             ) -> c_int;
         }
@@ -204,15 +204,15 @@ impl BlockedSignals {
             // SAFETY: the set is a valid one.
             unsafe { libc::sigaddset(&raw mut mask, signal) };
         }
-        let limit = limit.map(|it| libc::timespec {
-            tv_sec: it.as_secs().cast_signed(),
-            tv_nsec: it.subsec_nanos().into(),
-        });
+        let limit = libc::timespec {
+            tv_sec: limit.as_secs().cast_signed(),
+            tv_nsec: limit.subsec_nanos().into(),
+        };
         let polled = &mut libc::pollfd { fd, events: libc::POLLOUT, revents: 0 };
         // SAFETY: the call gets references to these locals, and the count is right.
-        match unsafe { ppoll(polled, 1, limit.as_ref(), &mask) } {
+        match unsafe { ppoll(polled, 1, &limit, &mask) } {
             -1 => Err(Errno(errno())),
-            ready => Ok(ready > 0),
+            _ => Ok(()),
         }
     }
 }
@@ -378,6 +378,20 @@ impl Drop for PrivateMemory {
         // SAFETY: this is the whole mapping, and whatever borrowed from it is gone.
         let _ = unsafe { munmap(memory.as_mut_ptr().cast(), memory.len()) };
     }
+}
+
+/// Puts as many of these pages in a pipe as it has room for.
+pub fn give_to_pipe(pipe: BorrowedFd, mut pages: PrivateMemory) -> Result<usize, Errno> {
+    let data = libc::iovec { iov_base: pages.as_mut_ptr().cast(), iov_len: pages.len() };
+    // SAFETY: the kernel only reads the pages, which nobody can change once they are unmapped.
+    let give =
+        || unsafe { libc::vmsplice(pipe.as_raw_fd(), &raw const data, 1, libc::SPLICE_F_NONBLOCK) };
+    usize::try_from(uncancelled(give)).map_err(|_| Errno(errno()))
+}
+
+pub fn is_terminal(fd: BorrowedFd) -> bool {
+    // SAFETY: the call has no requirements.
+    unsafe { libc::isatty(fd.as_raw_fd()) == 1 }
 }
 
 /// Sleeps for the whole of a pause, whatever signals are handled meanwhile.

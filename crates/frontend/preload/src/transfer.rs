@@ -137,7 +137,7 @@ impl End {
 }
 
 /// Copies from a descriptor's own offset to a target that can keep us waiting. The offset is up to date whenever a
-/// handler runs, and once one has run, the call sends only if it begins afresh. `None` if the target cannot be written so.
+/// handler runs, and once one has run, the call sends only if it begins afresh.
 unsafe fn stream(
     from: End,
     to: End,
@@ -145,37 +145,29 @@ unsafe fn stream(
     len: usize,
     target: FileType,
 ) -> Served<usize> {
-    let (sending, mut done) = (calls::Sending::to(descriptor(to.fd)?), 0);
+    let (sending, mut done) = (calls::Sending::to(descriptor(to.fd)?, target), 0);
     let mut send_all = || 'step: loop {
         let (start, wanted) = (unsafe { from.position() }, step.min(len - done));
         let found = checked(unsafe { libc::pread(from.fd, buffer.cast(), wanted, start) })?;
         let (data, mut written) = (unsafe { std::slice::from_raw_parts(buffer, found) }, 0);
         while written < found {
-            match sending.write(&data[written..]) {
-                Ok(0) => return Ok(()),
-                Ok(more) => {
-                    (written, done) = (written + more, done + more);
-                    unsafe { from.move_to(start, written) };
-                }
-                // The kernel never waits for a pipe that has taken something.
-                Err(Errno::EAGAIN) if done > 0 && target == FileType::Fifo => return Ok(()),
-                Err(Errno::EAGAIN) if done > 0 => sending.wait(true)?,
-                Err(Errno::EAGAIN) => {
-                    sending.wait(false)?;
-                    continue 'step;
-                }
-                Err(errno) => return Err(errno),
+            let Some(more) = sending.write(&data[written..], done > 0).transpose()? else {
+                continue 'step;
+            };
+            (written, done) = (written + more, done + more);
+            unsafe { from.move_to(start, written) };
+            if more == 0 || (done < len && sending.is_interrupted()) {
+                return Ok(());
             }
         }
-        if found < wanted || done == len || sending.is_interrupted() {
+        if found < wanted || done == len {
             return Ok(());
         }
     };
-    match send_all() {
-        Err(Errno(libc::EOPNOTSUPP)) if done == 0 => None,
-        Err(errno) if done == 0 => Some(Err(errno)),
-        _ => Some(Ok(done)),
-    }
+    Some(match send_all() {
+        Err(errno) if done == 0 => Err(errno),
+        _ => Ok(done),
+    })
 }
 
 /// How much a pipe takes without making its writer wait, in whole pages.
