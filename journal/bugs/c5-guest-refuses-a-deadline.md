@@ -25,7 +25,9 @@ On virtual machines at version 2, a process that holds a lock in one volume cann
 
 A read still went by the deadline. It was wrong only if the reader's clock stopped too. Every lookup is such a read, so refusing them would fail each path that a lock holder walks through the root volume.
 But a read changes nothing, so it can be checked afterwards. A guest now holds the reply until each of the caller's lock sessions has had a renewal answered that was sent after the reply came.
-That costs each such read one more round trip, only on guests at version 2. `at_version_2_a_late_read_ends_with_its_lock…` is the former expected failure.
+That costs each such read one more round trip, only on guests at version 2.
+The independent test of the fix measured 250 ms instead (XC2): the next read needed a renewal of the lock's session before it had a deadline, and was resent only at its own route's next renewal. That renewal of the lock now wakes the route.
+`at_version_2_a_held_read_does_not_wait…` shows it. `at_version_2_a_late_read_ends_with_its_lock…` is the former expected failure.
 That test had been wrong: its reader's two shards were not one node, so the read had no guard at all. The corrected one fails without the fix.
 
 ## Test

@@ -28,9 +28,17 @@ The generation is at least the date, and is merged apart from the entry's versio
 | A tenure for each boot | Every reboot would need a write to etcd, be sent to every node, and wait for the primary's watch. It would also cover a clone of a whole disk with its machine id, which this does not. |
 | The generation in the greeting | A daemon would need etcd before its first connection, and the frozen hello has no room. |
 
+## What the independent test of this fix found
+
+**A revoked server took its node over (XC1).** If etcd still let it write, it stopped its sound replacement. A server now checks the map's revocations first, and a revoked one takes nothing over. Case XC1 shows it.
+
+**A displaced server that could not reach etcd still opened sessions (XC3).** The two servers replaced each other's, and both gave stale reads. That was older than the fix.
+A primary now opens a session only for the server that the map names, and lets that of the displaced one expire. Case XC3 shows it.
+It cannot tell who opened a session that it has inherited in a takeover, and a daemon without its copies names no server. By reading, those two can still give such reads (TC1g).
+
 ## Cost
 
-One write to the map for each node at `finalize`, and one for each new server or disk. Its copies wait while etcd refuses that write, or while their primary is cut off from etcd.
+One write to the map for each node at `finalize`, and one for each new server or disk. Its copies and its calls wait while etcd refuses that write, or while their primary is cut off from etcd.
 Two servers that a service manager keeps restarting, and that cannot reach each other, stop each other in turn until one is turned off.
 
 ## What remains

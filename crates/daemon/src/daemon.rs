@@ -181,7 +181,7 @@ fn open(
     let mut memory = emberfs_map::KnownEntries::open(held, twin::members_file(config));
     memory.lacks_journal = absence.is_some();
     let server = absence.is_none().then(|| twin::server_id(config)).transpose()?;
-    memory.tenancy = server.and_then(|it| twin::tenancy(config, it, &recovery, &version)).into();
+    memory.tenancy = twin::tenancy(config, server, &recovery, &version, tls.as_ref()).into();
     let wake = mailboxes.map_waker();
     let map = emberfs_map::Service::start(config.open_map()?, config.node, memory, wake)?;
     let shelves =

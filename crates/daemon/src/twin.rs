@@ -61,15 +61,25 @@ pub fn server_id(config: &Config) -> Result<ServerId, Error> {
     Ok(id)
 }
 
-/// `None` if the map is a directory, which no second server can use.
+/// `None` for a daemon without its copies, or if the map is a directory, which no second server can use.
 pub fn tenancy(
     config: &Config,
-    server: ServerId,
+    server: Option<ServerId>,
     recovery: &Recovery,
     version: &ClusterVersion,
+    tls: Option<&Tls>,
 ) -> Option<Tenancy> {
+    let server = server?;
     let has_caught_up = recovery.copies.values().any(|copy| copy.caught_up.is_some());
-    let version = version.clone();
-    matches!(config.map, Location::Etcd(_))
-        .then(|| Tenancy::new(server, has_caught_up, move || version.get() >= Version::V4))
+    let (version, mut tls) = (version.clone(), tls.cloned());
+    let revokes = move |list: &[u8]| {
+        tls.as_mut().is_some_and(|tls| {
+            tls.offer_revocations(list);
+            tls.status().is_revoked
+        })
+    };
+    matches!(config.map, Location::Etcd(_)).then(|| {
+        Tenancy::new(server, has_caught_up, move || version.get() >= Version::V4)
+            .unless_revoked(revokes)
+    })
 }

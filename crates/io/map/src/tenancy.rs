@@ -9,11 +9,16 @@ use emberfs_types::{ServerId, Tenure};
 
 use crate::Error;
 
+type Revokes = Box<dyn FnMut(&[u8]) -> bool + Send>;
+
 /// What a daemon needs to take and keep its node's [`Tenure`].
 pub struct Tenancy {
     server: ServerId,
     may_take_over: bool,
     is_finalized: Box<dyn Fn() -> bool + Send>,
+    /// See [`Self::unless_revoked`].
+    revokes: Revokes,
+    is_revoked: bool,
     /// It is chosen once, so that a repeated write cannot overtake a later server's.
     wanted: Option<Tenure>,
 }
@@ -27,13 +32,30 @@ impl Tenancy {
         is_finalized: impl Fn() -> bool + Send + 'static,
     ) -> Self {
         let is_finalized = Box::new(is_finalized);
-        Self { server, may_take_over: !has_caught_up, is_finalized, wanted: None }
+        let (may_take_over, revokes) = (!has_caught_up, Box::new(|_: &[u8]| false));
+        Self { server, may_take_over, is_finalized, revokes, is_revoked: false, wanted: None }
+    }
+
+    /// A revoked server takes no node over, since it would only stop its replacement. `revokes` is given each
+    /// list of revocations, and says whether the server's certificate has been revoked by now.
+    #[must_use]
+    pub fn unless_revoked(self, revokes: impl FnMut(&[u8]) -> bool + Send + 'static) -> Self {
+        Self { revokes: Box::new(revokes), ..self }
+    }
+
+    pub(crate) fn note_revocations(&mut self, list: &[u8]) {
+        // The list is read again and again while the watch is down, and checking it is slow.
+        if self.may_take_over {
+            self.is_revoked = (self.revokes)(list);
+        }
     }
 
     /// The tenure to store in place of the latest one known, if any. Fails if this server must stop.
     pub(crate) fn check(&mut self, found: Option<Tenure>) -> Result<Option<Tenure>, Error> {
         if found.is_some_and(|it| it.server == self.server) {
             self.may_take_over = false;
+            return Ok(None);
+        } else if self.is_revoked && self.may_take_over && self.wanted.is_none() {
             return Ok(None);
         }
         if if found.is_some() { self.may_take_over } else { (self.is_finalized)() } {
@@ -71,6 +93,13 @@ mod tests {
         assert!(taken > OTHER && taken.server == OWN);
         assert_eq!(tenancy.check(Some(OTHER)).unwrap(), Some(taken));
         assert!(tenancy.check(Some(after(taken))).is_err());
+    }
+
+    #[test]
+    fn a_revoked_server_takes_nothing_over() {
+        let mut tenancy = Tenancy::new(OWN, false, || true).unless_revoked(|list| list == b"own");
+        tenancy.note_revocations(b"own");
+        assert_eq!(tenancy.check(Some(OTHER)).unwrap(), None);
     }
 
     #[test]

@@ -210,6 +210,27 @@ impl Primary {
         self.sessions.get_mut(&node).filter(|session| session.id == id && !session.refused)
     }
 
+    /// Only the server that the map names may open a node's session, or a daemon without its copies, which names
+    /// none. A displaced server may still be using its leases, so its session is left to expire (R13).
+    fn concerns_other_server<J: Journal, S>(
+        &self,
+        node: NodeId,
+        request: &Request,
+        env: &Env<'_, J, S>,
+    ) -> bool {
+        let opener = self.sessions.get(&node).and_then(|session| session.attempt);
+        let is_displaced = opener.is_some_and(|it| env.replicator.is_displaced(node, it.0));
+        match *request {
+            Request::Open { attempt: (sender, _), .. }
+            | Request::OpenAfter { attempt: (sender, _), .. } => {
+                let names_none = sender.server() == emberfs_types::ServerId::default();
+                is_displaced || !(names_none || env.replicator.is_named(node, sender))
+            }
+            Request::In(..) => is_displaced,
+            _ => false,
+        }
+    }
+
     #[expect(clippy::too_many_lines, reason = "it has an arm for each request")]
     pub fn handle<J: Journal, S: SharedArea>(
         &mut self,
@@ -217,6 +238,9 @@ impl Primary {
         request: Request,
         env: &mut Env<'_, J, S>,
     ) {
+        if self.concerns_other_server(node, &request, env) {
+            return;
+        }
         let now = env.shared.now;
         self.note_follower(node, env.shared);
         let (id, request) = match request {

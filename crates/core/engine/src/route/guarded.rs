@@ -196,7 +196,11 @@ impl Route {
                     deadline = time + less_drift(until - arrived);
                 }
                 Ok(_) => {}
-                Err(stale) => shared.outputs.extend(stale.into_iter().map(Output::Wake)),
+                Err(stale) => {
+                    // Their renewals then wake this route, which would otherwise resend only at its next one.
+                    _ = shared.lock_holders.await_renewals(&guarded.guard, arrived, self.volume);
+                    shared.outputs.extend(stale.into_iter().map(Output::Wake));
+                }
             }
         }
         let earlier = std::mem::replace(&mut guarded.reliance, Reliance::Until(deadline));
@@ -239,8 +243,11 @@ impl Route {
         };
         let grants = std::mem::take(&mut reply.grants);
         let (since, _) = guarded.held.get_or_insert((shared.now, reply.into()));
-        let stale = shared.lock_holders.await_renewals(&guarded.guard, *since, self.volume);
-        shared.outputs.extend(stale.into_iter().map(Output::Wake));
+        if let Err(unasked) =
+            shared.lock_holders.await_renewals(&guarded.guard, *since, self.volume)
+        {
+            shared.outputs.extend(unasked.into_iter().map(Output::Wake));
+        }
         self.take_grants(grants, None, shared);
         None
     }
@@ -260,9 +267,11 @@ impl Route {
             if shared.version >= Version::V3 || has_ended || shared.lock_holders.has_lost(guard) {
                 let sent = self.sent.remove(&id).expect("it was just found");
                 self.handle_revoked(sent, writers, shared);
-            } else if shared.lock_holders.await_renewals(guard, *since, self.volume).is_empty()
-                && let Some((_, reply)) = sent.guard.take().and_then(|it| it.held)
+            } else if let Err(unasked) =
+                shared.lock_holders.await_renewals(guard, *since, self.volume)
             {
+                shared.outputs.extend(unasked.into_iter().map(Output::Wake));
+            } else if let Some((_, reply)) = sent.guard.take().and_then(|it| it.held) {
                 self.handle_reply(*reply, writers, shared);
             }
         }

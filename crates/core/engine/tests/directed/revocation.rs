@@ -579,6 +579,17 @@ fn at_version_2_a_late_read_ends_with_its_lock_although_all_clocks_stop() {
 }
 
 #[test]
+fn at_version_2_a_held_read_does_not_wait_for_a_periodic_renewal() {
+    let mut pair = unfinalized_guests(Rig::of_guests(), &[D]);
+    for phase in 0..300 {
+        pair.run(Duration::from_millis(phase % 7));
+        let began = pair.data.now();
+        pair.call(pair.writer, READ).unwrap();
+        assert!(pair.data.now() - began < MOMENT, "{:?}", pair.data.now() - began);
+    }
+}
+
+#[test]
 fn a_change_that_is_on_its_way_as_the_cluster_is_finalized_is_made() {
     let mut pair = Pair::on(D, Rig::new());
     pair.locks.set_version(Version::V2);

@@ -21,9 +21,7 @@ impl<J: Journal> Replicator<J> {
     /// Takes a message from another node.
     pub fn handle_message(&mut self, now: Instant, from: NodeId, message: Message) {
         self.cx.set_time(now);
-        let is_superseded =
-            self.cx.servers.get(&from).is_some_and(|&it| it != message.from.server());
-        if self.is_absent || self.cx.is_barred_from(from) || is_superseded {
+        if self.is_absent || self.cx.is_barred_from(from) || !self.is_named(from, message.from) {
             return;
         }
         let link = self.cx.links.entry(from).or_default();
@@ -97,11 +95,23 @@ impl<J: Journal> Replicator<J> {
 
     /// Names the server that the map has for a node. No other counts as that node from now on (R13).
     pub fn set_server(&mut self, node: NodeId, server: ServerId) {
-        self.cx.servers.insert(node, server);
+        if let Some(former) = self.cx.servers.insert(node, server).filter(|&it| it != server) {
+            self.cx.former_servers.insert(node, former);
+        }
         let met = self.cx.links.get(&node).and_then(|link| link.incarnation);
         if met.is_some_and(|it| it.server() != server) {
             self.reset_link(node, None);
         }
+    }
+
+    /// Whether the map names this incarnation's server, or none.
+    pub fn is_named(&self, node: NodeId, incarnation: Incarnation) -> bool {
+        self.cx.servers.get(&node).is_none_or(|&it| it == incarnation.server())
+    }
+
+    /// Whether it has named that server, and now names another. An earlier release's incarnation is neither.
+    pub fn is_displaced(&self, node: NodeId, incarnation: Incarnation) -> bool {
+        self.cx.former_servers.get(&node) == Some(&incarnation.server())
     }
 
     /// Sets the term for which this node's primaries ask for promises. Any but the longest needs version 3.

@@ -146,6 +146,9 @@ impl Shared {
 
     fn relay_revocations(&self, lists: impl IntoIterator<Item = Vec<u8>>) {
         for revocations in lists {
+            if let Some(tenancy) = &mut *crate::restore::lock(&self.known.tenancy) {
+                tenancy.note_revocations(&revocations);
+            }
             if self.revocations.send(revocations).is_ok() {
                 (self.wake)();
             }

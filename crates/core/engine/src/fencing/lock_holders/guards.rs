@@ -200,22 +200,23 @@ impl LockHolders {
         locked.filter(|&it| it != volume).map(until).min().unwrap_or(Instant::NEVER)
     }
 
-    /// At version 2: the guard's volumes whose sessions have had no renewal answered that was sent after some time.
-    /// Their next renewals wake the `waiting` volume.
+    /// At version 2: whether each of the guard's sessions has had a renewal answered that was sent after some time.
+    /// If not, their next renewals wake the `waiting` volume, and this fails with those that have yet to be asked for one.
     pub fn await_renewals(
         &self,
         guard: &Guard,
         after: Instant,
         waiting: VolumeId,
-    ) -> Vec<VolumeId> {
+    ) -> Result<(), Vec<VolumeId>> {
         let mut table = self.lock();
         let volumes = guard.sessions.iter().map(|it| it.0);
-        let stale: Vec<_> =
+        let mut stale: Vec<_> =
             volumes.filter(|it| table.renewed.get(it).copied() <= Some(after)).collect();
-        for &volume in &stale {
-            table.awaited_by.entry(volume).or_default().insert(waiting);
+        if stale.is_empty() {
+            return Ok(());
         }
-        stale
+        stale.retain(|&volume| table.awaited_by.entry(volume).or_default().insert(waiting));
+        Err(stale)
     }
 
     /// Whether the guard's process or a lender has lost a lock since the guard was made.
