@@ -18,6 +18,7 @@ It reads the watches from a file that the daemon keeps, since a sweep would dela
 But a watch can be ended without its file system. The next supervisor copies each inotify descriptor with `pidfd_getfd`, and removes the dead mount's watches. Their owners get `IN_IGNORED`, which no mask hides and which also follows `IN_UNMOUNT`.
 It does so only if the list of watches is left over, since the invalidator empties that once it has told them all. So a supervisor that stops does the same for a list that took over a second. No test has that many watches.
 A device's number can pass to another file system, so the watch must have a handle of FUSE, and neither the watcher's table of mounts nor the node's may show another owner.
+At first a start that failed used up or removed the list and ended nothing, as the independent test of this fix found (case XL4). It now ends them as it fails.
 The list lacks a watch on the bare mount for up to half a second, and nothing is ended if it has no other.
 
 **SH6d.** A change that came through a [substitute](f8-moved-directory-estale.md) raised its event on that inode, which nobody watched. It now gives the directory a rescan, and so does a write to a file whose dentry is in a substitute.

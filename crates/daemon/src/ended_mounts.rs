@@ -27,6 +27,15 @@ pub struct Mounts {
     all: Vec<(Handle, u64)>,
 }
 
+/// Dropping this ends the watches, so a start that fails does that too. It can wait for other processes.
+pub struct UntoldWatches(Mounts);
+
+impl Drop for UntoldWatches {
+    fn drop(&mut self) {
+        self.0.end_watches();
+    }
+}
+
 impl Mounts {
     pub fn load(runtime_dir: &Path) -> Result<Self, Error> {
         let path = runtime_dir.join(RECORD);
@@ -110,11 +119,10 @@ impl Mounts {
         });
     }
 
-    /// Gives what ends the watches on the mounts so far, if the last of those has not told them of its end.
-    /// That can wait for other processes.
-    pub fn watch_ender(&self) -> Option<impl FnOnce() + Send + use<>> {
-        let ended = Self { runtime_dir: self.runtime_dir.clone(), all: self.all.clone() };
-        emberfs_fuse::take_untold_watches(&self.runtime_dir).then_some(move || ended.end_watches())
+    /// The watches on the mounts so far, if the last of those has not told them of its end.
+    pub fn take_untold_watches(&self) -> Option<UntoldWatches> {
+        let ended = || Self { runtime_dir: self.runtime_dir.clone(), all: self.all.clone() };
+        emberfs_fuse::take_untold_watches(&self.runtime_dir).then(|| UntoldWatches(ended()))
     }
 
     fn end_watches(&self) {
