@@ -651,6 +651,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [E19. A new primary gave a lock to a later waiter](bugs/e19-new-primary-reorders-waiters.md)
 - [K49. One unanswered call made a reload drop the node's locks](bugs/k49-unanswered-call-costs-the-locks.md)
 - [TL3. A fenced holder's descriptors still wrote in its children](bugs/tl3-losers-child-writes.md)
+- [XF1 to XF3. Two gaps and a needless error in the fences of inherited descriptors](bugs/xf1-gaps-in-loans.md)
 - [A second after a takeover, one late heartbeat failed a call](bugs/one-late-heartbeat-fails-a-call.md)
 - [SH9. A fenced descriptor still changed its file's attributes](bugs/sh9-fenced-descriptor-changes-attributes.md)
 - [ST7. Damage to a replica's index fenced that server's lock holders](bugs/st7-index-damage-takes-locks.md)

@@ -24,6 +24,8 @@ Listing a loser's descriptors would miss one that it has closed after the `fork`
 Now such a write has *lenders*: the opener, and the writer's nearest 32 ancestors, which the node reads once, at its first such write (`fencing/loans.rs`).
 It waits for their locks, meets their losses, and carries their tags to another volume. When a loser exits, each shard fences the descriptors that it had opened and that are still open.
 
+[XF1 to XF3](xf1-gaps-in-loans.md) mended three mistakes in this, and left out the ancestors above the opener.
+
 A child's write still succeeds if the holder had exited before the node knew of the loss, or if a holder that was not the opener exits before the child's first write. We ran the first of these, and saw the write land.
 That needs no fault: the exit ends the lock, so on a local disk the same write lands on the next holder's data.
 Nor is a child stopped that opens the file itself, which stays open as TL3f. It has neither the lock nor a descriptor of the holder's, and fencing it would stop every program that a shell with a stale lock file starts.

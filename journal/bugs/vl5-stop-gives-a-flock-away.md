@@ -20,6 +20,9 @@ The library now waits for a real descriptor's `flock` in the kernel, where a sto
 
 A lazy descriptor's wait to upgrade its lock is granted even if its process is stopped (V25g). So is a real descriptor's wait under an older library.
 
+A real descriptor's contended `flock` is now refused once before it waits. With six processes on three nodes, such a lock passed on at 54% and 57% of a lazy descriptor's rate,
+where it had reached 97% and 104% (XF4, from the independent test of this fix, on a busy machine). We keep that cost, since the old way lost data.
+
 ## Test
 
 Cases VL5a, VL5b and VL5c, which failed before the fix.

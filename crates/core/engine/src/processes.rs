@@ -200,6 +200,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     /// Follows an exit, and again the end of the calls that the process has left.
     pub(crate) fn forget(&mut self, process: ProcessId) {
+        // This comes first, so that the next daemon finds either these fences or the process's own.
+        let has_left_any = self.writers.fence_left_by(process);
         self.writers.forget(process);
         if !self.exited.contains(&process) {
             self.writers.forget_borrower(process);
@@ -208,7 +210,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         if !self.shared.pending_changes.has_log(process) {
             self.writers.lock_holders.forget(process);
         }
-        if self.writers.fence_left_by_losers() {
+        if self.writers.fence_left_by_losers() || has_left_any {
             self.shared.revoke_all();
         }
     }

@@ -151,9 +151,18 @@ impl<L: RecoveryTable> Writers<L> {
         if standing != Standing::Clear {
             return standing;
         }
-        let lenders = self.loan(call).lenders.into_iter();
-        let mut theirs = lenders.map(|it| self.lock_holders.standing(it, call.file.volume, now));
-        theirs.find(|it| matches!(it, Standing::Unsure(_))).unwrap_or(standing)
+        let mut worst = standing;
+        for lender in self.loan(call).lenders {
+            match self.lock_holders.standing(lender, call.file.volume, now) {
+                Standing::Clear => {}
+                unsure @ Standing::Unsure(_) => return unsure,
+                Standing::Uninspected(volume) => {
+                    self.inspect_lender(process, lender, volume);
+                    worst = Standing::Uninspected(volume);
+                }
+            }
+        }
+        worst
     }
 
     /// Asks for an inspection of a process for a volume's locks, unless one is under way.

@@ -114,6 +114,8 @@ struct Inspected {
     found: Vec<u64>,
     /// See [`Inspection::was_too_late`]. Its last changes are then guarded like an heir's.
     was_too_late: bool,
+    /// It has been inspected for a call of its own, and not only as a lender.
+    is_caller: bool,
 }
 
 /// A process that has lost a lock.
@@ -232,8 +234,14 @@ impl Table {
         })
     }
 
-    fn inspect(&mut self, process: ProcessId, volume: VolumeId) -> Option<Inspection> {
+    fn inspect(
+        &mut self,
+        process: ProcessId,
+        volume: VolumeId,
+        is_caller: bool,
+    ) -> Option<Inspection> {
         let state = self.inspected.entry((process, volume)).or_default();
+        state.is_caller |= is_caller;
         (!std::mem::replace(&mut state.is_under_way, true)).then_some(())?;
         let lock =
             |it: &Shareable| LostLock { taker: it.lock.taker.filter(|_| !it.has_left), ..it.lock };
@@ -490,7 +498,18 @@ impl LockHolders {
 
     /// The inspection of a process for a volume's locks, unless one is under way.
     pub fn inspect(&self, process: ProcessId, volume: VolumeId) -> Option<Inspection> {
-        self.lock().inspect(process, volume)
+        self.lock().inspect(process, volume, true)
+    }
+
+    /// The same for a process that may have lent a descriptor to a caller.
+    pub(super) fn inspect_lender(&self, lender: ProcessId, volume: VolumeId) -> Option<Inspection> {
+        self.lock().inspect(lender, volume, false)
+    }
+
+    /// Forgets that a process which was inspected only as a lender has no part in any lock.
+    pub(super) fn forget_lender(&self, lender: ProcessId) {
+        let is_spare = |_: &_, it: &mut Inspected| !it.is_caller && it.found.is_empty();
+        self.lock().inspected.extract_if(all_of(lender), is_spare).for_each(drop);
     }
 
     /// Takes the open files that a process was found to have. Returns whether one has lost its lock.
@@ -546,6 +565,11 @@ impl LockHolders {
             table = self.read();
         }
         table.losers.get(&process).copied().filter(|it| it.fenced_in != Some(volume))
+    }
+
+    /// The newest handle that was open when a process last lost a lock.
+    pub(super) fn lost_upto(&self, process: ProcessId) -> Option<Handle> {
+        self.read().losers.get(&process)?.upto
     }
 
     /// Whether a lender has lost a lock since the descriptor was opened.

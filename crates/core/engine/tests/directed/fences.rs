@@ -7,7 +7,7 @@ use emberfs_types::{
     RenameMode, Reply, SetAttr, SetTime,
 };
 
-use crate::rig::{A, B, C, D, Open, Rig, create, write};
+use crate::rig::{A, B, C, D, Open, Rig, child_of, create, write};
 
 const READ: Op = Op::Read { offset: 0, len: 100 };
 const SHORT: Duration = Duration::from_millis(100);
@@ -1452,7 +1452,7 @@ fn a_descriptor_that_a_loser_had_inherited_takes_no_write_from_its_child() {
     let (shell, holder, stranger) = (rig.create(D), rig.create(D), rig.create(D));
     rig.call(holder, crate::locks::lock(1)).unwrap();
     rig.crash(D);
-    let child = Open { pid: crate::rig::child_of(holder), ..shell };
+    let child = Open { pid: child_of(holder), ..shell };
     rig.call(Open { pid: stranger.pid, ..shell }, write("sound")).expect("it had no lock");
     assert_eq!(rig.call(child, write("stale")), Err(Errno::EIO));
     let newer = Open { pid: child.pid, ..rig.create(D) };
@@ -1471,6 +1471,51 @@ fn a_descriptor_stays_fenced_after_the_exit_of_the_loser_that_opened_it() {
     rig.reload(D);
     assert_eq!(rig.call(Open { pid: child.pid, ..holder }, write("stale")), Err(Errno::EIO));
     rig.call(child, write("new")).expect("the child itself has lost nothing");
+}
+
+/// `XF1`.
+#[test]
+fn a_child_that_has_closed_a_lost_flock_cannot_write_through_an_heirs_descriptor() {
+    for is_opener in [true, false] {
+        let mut rig = Rig::new();
+        let (taker, shell, sound) = (rig.create(D), rig.create(D), rig.create(D));
+        rig.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
+        rig.exit(taker);
+        let heir = if is_opener { shell } else { Open { pid: child_of(shell), ..shell } };
+        rig.inherited = vec![(heir.pid, taker.handle)];
+        rig.crash(D);
+        rig.call(Open { pid: child_of(sound), ..sound }, write("sound")).expect("it had no lock");
+        assert_eq!(rig.call(Open { pid: child_of(heir), ..heir }, write("stale")), Err(Errno::EIO));
+    }
+}
+
+/// `XF2`.
+#[test]
+fn a_loser_above_a_descriptors_opener_does_not_stop_writes_through_it() {
+    let mut rig = Rig::new();
+    let scheduler = rig.create(D);
+    rig.call(scheduler, crate::locks::lock(1)).unwrap();
+    let job = Open { pid: child_of(scheduler), handle: rig.new_handle(), ..rig.create(D) };
+    rig.call(job, Op::Open { access: 6 }).unwrap();
+    rig.crash(D);
+    rig.call(Open { pid: child_of(job), ..job }, write("sound")).expect("it was not lent");
+}
+
+/// `XF3`.
+#[test]
+fn a_shard_fences_a_losers_descriptors_before_the_others_hear_of_its_exit() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let holder = locks.create(D);
+    let lent = Open { pid: holder.pid, handle: data.new_handle(), ..data.create(D) };
+    data.call(lent, Op::Open { access: 6 }).unwrap();
+    locks.use_library(holder);
+    locks.call(holder, crate::locks::lock(1)).unwrap();
+    locks.isolate(&[D]);
+    rejoin(&mut locks);
+    data.exit(lent);
+    data.reload(D);
+    assert_eq!(data.call(Open { pid: child_of(lent), ..lent }, write("stale")), Err(Errno::EIO));
 }
 
 /// `BF2b`.

@@ -160,6 +160,33 @@ fn a_childs_write_on_its_way_ends_with_its_parents_lock() {
     }
 }
 
+/// `XF1`.
+#[test]
+fn a_childs_write_on_its_way_ends_with_a_flock_that_only_its_parent_shares() {
+    for is_heir in [true, false] {
+        let locks = Rig::new();
+        let data = locks.second_shard_with_guests(&[D]);
+        let mut pair = Pair::of(locks, data, D);
+        let parent = Open { pid: 999, handle: pair.data.new_handle(), ..pair.writer };
+        pair.data.inherited.extend(is_heir.then_some((parent.pid, pair.holder.handle)));
+        pair.call(parent, Op::Open { access: 6 }).unwrap();
+        let child = Open { pid: crate::rig::child_of(parent), ..parent };
+        pair.call(child, write("")).unwrap();
+        pair.data.paused = vec![A, B, C];
+        let change = pair.data.begin(child, write("late"));
+        pair.run(MOMENT);
+        pair.locks.isolate(&[D]);
+        pair.run(EXPIRY);
+        pair.data.delay(|from, _, message| from == D && message.contains("Call"));
+        pair.data.paused.clear();
+        assert_eq!(pair.call(pair.rival, flock(pair.rival, true)), Ok(Reply::Done));
+        pair.data.heal();
+        pair.run(MOMENT);
+        assert_eq!(pair.contents() != "late", is_heir);
+        assert_eq!(pair.finish(change).is_err(), is_heir);
+    }
+}
+
 #[test]
 fn a_change_on_its_way_that_beats_the_revocation_comes_before_the_next_grant() {
     let (mut pair, change) = Pair::with_late_write(Rig::of_guests());

@@ -7,14 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_types::{Instant, Position, ProcessId, VolumeId};
 
-use super::{Loan, LockHolders, Table, all_of};
+use super::{Inspected, Loan, LockHolders, Table, all_of};
 use crate::tags::{LockedFiles, Tag};
 
 /// The sessions whose locks a call to another volume may rely on.
 #[derive(Clone, Debug)]
 pub(crate) struct Guard {
     process: ProcessId,
-    /// The call also relies on the locks that these have taken.
+    /// The call also relies on the locks that these have taken or share.
     lenders: Vec<ProcessId>,
     /// A loss with a later number than this ends the guard for good.
     since: u64,
@@ -85,11 +85,15 @@ impl Table {
         volume: VolumeId,
         last_lock: u64,
     ) -> LockedFiles {
-        let found = self.inspected.get(&(process, volume));
         let may_share = |number: u64| {
-            found.is_some_and(|it| it.shares.contains(&number))
-                || (number <= last_lock
-                    && found.is_none_or(|it| it.upto < number.max(mark) || it.was_too_late))
+            guard.takers().any(|taker| {
+                let found = self.inspected.get(&(taker, volume));
+                let is_stale =
+                    |it: &Inspected| taker == process && (it.upto < mark || it.was_too_late);
+                found.is_some_and(|it| it.shares.contains(&number))
+                    || (number <= last_lock
+                        && found.is_none_or(|it| it.upto < number || is_stale(it)))
+            })
         };
         let shareable = self.shareable.get(&volume).into_iter().flat_map(|it| &it.by_number);
         let shared = shareable.filter(|it| may_share(*it.0)).map(|it| it.1.lock.file.inode);
@@ -100,7 +104,8 @@ impl Table {
     fn held_until(&self, guard: &Guard) -> Instant {
         let until = |&(volume, session): &(VolumeId, u64)| match self.session(volume) {
             (current, until)
-                if current == session && !self.may_share_lost(guard.process, volume) =>
+                if current == session
+                    && !guard.takers().any(|it| self.may_share_lost(it, volume)) =>
             {
                 until
             }
@@ -144,9 +149,15 @@ impl LockHolders {
         });
         let others = held.chain(shared).filter(|&other| other != volume);
         let mut sessions: Vec<_> = others.map(|it| (it, table.session(it).0)).collect();
-        for (&(_, other), _) in loan.lenders.iter().flat_map(|&it| table.held.range(all_of(it))) {
-            if other != volume && sessions.iter().all(|it| it.0 != other) {
-                sessions.push((other, table.session(other).0));
+        for &lender in &loan.lenders {
+            let held = table.held.range(all_of(lender)).map(|(&(_, it), _)| it);
+            let shared = (table.shareable.keys().copied()).filter(|&it| {
+                table.shares(lender, it) || table.has_unchecked(lender, it, last_lock)
+            });
+            for other in held.chain(shared) {
+                if other != volume && sessions.iter().all(|it| it.0 != other) {
+                    sessions.push((other, table.session(other).0));
+                }
             }
         }
         // Another shard may have lost the lock since the change was admitted.
@@ -164,9 +175,27 @@ impl LockHolders {
         let volumes = guard.sessions.iter().map(|it| it.0);
         volumes
             .filter(|&it| {
-                guard.takers().all(|taker| !table.held.contains_key(&(taker, it)))
+                guard
+                    .takers()
+                    .all(|taker| !table.held.contains_key(&(taker, it)) && !table.shares(taker, it))
                     && !table.counts_as_heir(process, it)
             })
+            .collect()
+    }
+
+    /// The guard's lenders that have yet to be inspected for a volume's locks up to the number `last_lock`.
+    pub fn unchecked_lenders(
+        &self,
+        guard: &Guard,
+        volume: VolumeId,
+        last_lock: u64,
+    ) -> Vec<ProcessId> {
+        let table = self.read();
+        guard
+            .lenders
+            .iter()
+            .copied()
+            .filter(|&it| table.has_unchecked(it, volume, last_lock))
             .collect()
     }
 
