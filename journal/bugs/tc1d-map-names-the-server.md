@@ -36,6 +36,9 @@ The generation is at least the date, and is merged apart from the entry's versio
 A primary now opens a session only for the server that the map names, and lets that of the displaced one expire. Case XC3 shows it.
 It cannot tell who opened a session that it has inherited in a takeover, and a daemon without its copies names no server. By reading, those two can still give such reads (TC1g).
 
+**After a restore of etcd, a new disk kept the other nodes from listing the map (XC5).** A listing ends by writing back what the map has lost. Those swaps were still guarded by what the *last* watch had heard, so after a takeover each listing failed.
+The guard now follows the listing before anything is written back. Case XC5 shows it.
+
 ## Cost
 
 One write to the map for each node at `finalize`, and one for each new server or disk. Its copies and its calls wait while etcd refuses that write, or while their primary is cut off from etcd.

@@ -129,6 +129,9 @@ impl Shared {
             gaps.strike_out(&mut page);
             self.relay(page);
             if !watch.is_listing() {
+                // Writing back takes swaps, which fail after any takeover that the last watch has missed.
+                self.known.check_tenure(self.node)?;
+                watch.guard_swaps_by_tenures();
                 gaps.fill(&*self.map)?;
                 if !self.known.lacks_journal {
                     self.map.check_in(self.node)?;
