@@ -15,10 +15,17 @@ The old journal in `data_dir` still had its marks, and nothing tied it to the sh
 A file in `data_dir` records the journal's last run and the `log_dir` of that time. If the setting has changed and the journal is not that run's, its copies lose their marks, as after damage. They keep their records for `accept-loss`.
 A journal that was moved along is that run's, and keeps them. A start with the same setting checks nothing, so a lost or old record cannot stop a volume.
 
+## A start that failed lost the marks (XC4)
+
+The independent test of this fix moved three journals along, and raised `journal_mb` beyond the new disks' room. With the size put back, every volume waited for `accept-loss`.
+The failed opening had begun a new run, which was never recorded. A second file now notes, before the opening, that the journal at the new place is the node's own, and after a lack of room it notes the new run.
+We first overwrote the record itself, but then a journal that was *copied* could not be used at its old place after the failure. A start that drops marks now warns. Case XC4 and `failed_starts_disown_no_journal…` show it.
+
 ## Cost
 
 If the setting is changed and changed back on two nodes at once, their volumes need `accept-loss`, although it may lose nothing.
 A `data_dir` that is changed and changed back is an old disk, and on two nodes that is U5. A change under release 0.4 is noticed only once this release has run with the new setting.
+A journal that is moved loses its marks all the same if release 0.4 has run on it since this one, or if its last start crashed amid the opening. Each start flushes one more small file.
 
 ## Test
 

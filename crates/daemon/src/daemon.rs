@@ -259,19 +259,22 @@ fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recove
         method: config.journal_flush,
         polls: config.polling == Polling::Always,
         faults: config.faults,
-        last_run: journal_place::run_elsewhere(config),
+        last_run: journal_place::missed_run(config),
     };
     let attempt = || FileJournal::open(&config.journal_dir(), options);
-    let opened = match attempt() {
-        // Salvaging a damaged journal writes a new one.
-        Err(emberfs_journal::OpenError::Io(error))
-            if error.kind() == io::ErrorKind::StorageFull =>
-        {
-            emberfs_rocks::release_room(&config.store_dir());
-            attempt()
-        }
-        opened => opened,
+    let lacks_room = |opened: &Result<_, _>| match opened {
+        Err(emberfs_journal::OpenError::Io(error)) => error.kind() == io::ErrorKind::StorageFull,
+        _ => false,
     };
+    let mut opened = attempt();
+    // Salvaging a damaged journal writes a new one.
+    if lacks_room(&opened) {
+        emberfs_rocks::release_room(&config.store_dir());
+        opened = attempt();
+    }
+    if lacks_room(&opened) && options.last_run.is_none() {
+        journal_place::note_failed_run(config);
+    }
     let (journal, mut recovery) = opened.map_err(|error| Error::Log("journal", error))?;
     dirs::make_private(&config.journal_dir(), "data_dir")?;
     journal_place::record(config, journal.run())?;

@@ -102,6 +102,12 @@ impl FileJournal {
         errors.nth(PROBED_PAGES as usize / 2).map_or(Ok(()), Err)
     }
 
+    /// The last [run](Self::run) of the journal in `dir`, if there is one that can be read. Begins no new run.
+    pub fn last_run(dir: &Path) -> Option<u64> {
+        let _lock = lock(File::open(dir).ok()?).ok()?;
+        crate::log::last_run(&map_if_whole(&Self::path(dir))?)
+    }
+
     /// Recovers the journal in `dir`, or makes one there.
     pub fn open(dir: &Path, options: Options) -> Result<(Self, Recovery), OpenError> {
         let size = options.size / PAGE * PAGE;
@@ -268,10 +274,13 @@ fn disown_kept_journals(dir: &Path) -> io::Result<()> {
 
 /// What a journal holds that was kept for its read errors, if it now has none that matter.
 fn read_kept_journal(path: &Path) -> Option<Recovery> {
+    read_journal(map_if_whole(path)?).ok().filter(|it| it.damage.is_none())
+}
+
+fn map_if_whole(path: &Path) -> Option<Mapping> {
     let len = fs::metadata(path).ok()?.len();
     (len >= Options::SIZE_MIN && len % PAGE == 0).then_some(())?;
-    let medium = Mapping::of(read_write().open(path).ok()?, FlushMethod::Direct).ok()?;
-    read_journal(medium).ok().filter(|it| it.damage.is_none())
+    Mapping::of(read_write().open(path).ok()?, FlushMethod::Direct).ok()
 }
 
 /// Gives back what an earlier journal held to each copy that has done nothing since but wait: it has

@@ -428,6 +428,11 @@ impl<M: Medium> Log<M> {
     }
 }
 
+pub(crate) fn last_run(medium: &impl Medium) -> Option<u64> {
+    let Start::Anchored { salt, anchor } = recover::find_start(medium).ok()? else { return None };
+    Some(run_id(salt, &anchor))
+}
+
 fn run_id(salt: u64, anchor: &Anchor) -> u64 {
     format::checksum(salt, &[anchor.run.as_bytes()])
 }
