@@ -10,7 +10,7 @@ resumed:   as `hidden`, but the old server was only paused, and reaches only nod
 
 Right: `enroll` refuses, or the old server does not start. Otherwise each can complete a quorum in a partition.
 One that is hidden or resumes loses no confirmed message, with the network split between {1, old 2} and {new 2, 3, etcd}.
-After a hidden one's start, only one of the two goes on running.
+After a hidden one's start, only one of the two goes on running. One that resumes does not stop the new one.
 """
 
 import os
@@ -39,6 +39,8 @@ def split(f):
     send(f.pids(2), signal.SIGCONT)
     confirmed = []
     deliver(f.mount(1), confirmed)
+    if VARIANT == "resumed" and not f.is_up(4):
+        return False, "the new server has stopped"
     if f.is_up(4):
         until("a takeover", lambda: rig.serves(f"{f.mount(3)}/v"))
     f.kill(2), f.heal()
