@@ -12,8 +12,9 @@ The command went by each node's watch of the map, which takes up to seven second
 
 ## Fix
 
-A query now makes a node read the map, as it already made it probe its peers. The next answer says whether such a read has succeeded. `ok-to-stop` refuses if, for ten surveys in a row, a stopped primary or all of a volume's other copies report that it has not.
+A query now makes a node read the map, as it already made it probe its peers. Each answer says how many such reads have succeeded. `ok-to-stop` refuses if, for ten surveys in a row, a stopped primary or all of a volume's other copies report no more than before.
 We first wanted all those reads answered within one survey, and case BC2 showed that a slow etcd then never gets a yes.
+At first a node had one flag for all who asked, and only the first query after a read saw it. The independent test of this fix ran 16 commands at once with etcd 100 ms away, and 14 of 96 refused (XT4). A count serves any number.
 
 ## Cost and limits
 
@@ -21,4 +22,4 @@ Each query of a node costs one small read of etcd, and a node has one more threa
 
 ## Test
 
-Case TT5r.
+Cases TT5r and XT4.

@@ -43,8 +43,8 @@ pub struct Summary {
     pub hears: BTreeSet<NodeId>,
     /// The other copies of its volumes that have not answered the probe which an earlier query caused. A status lacks it.
     pub silent_peers: BTreeSet<NodeId>,
-    /// Whether the map has not answered such a probe. A status lacks it, and so does release 0.4.
-    pub is_map_silent: bool,
+    /// How many such probes the map has answered. A status lacks it, and so does release 0.4.
+    pub map_answers: Option<u64>,
     /// The nodes whose copies it refuses, because the map has them as given up. A status lacks it, and so does release 0.4.
     pub barred: Option<Vec<NodeId>>,
     /// The nodes that have a replica of a volume that it serves, or are being given one. The map learns that later.
@@ -93,7 +93,7 @@ impl From<&Status> for Summary {
             rebuilds: status.rebuilds(),
             erased_through: Vec::new(),
             silent_peers: BTreeSet::new(),
-            is_map_silent: false,
+            map_answers: None,
             barred: None,
             replica_nodes: (served.clone())
                 .flat_map(|copy| copy.replicas.iter().map(|it| it.node).chain(copy.joining))

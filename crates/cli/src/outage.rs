@@ -214,10 +214,13 @@ impl OkToStop {
         }
         let volumes = cluster.volumes()?;
         // Each survey has the nodes probe each other and the map, and the next reports who has not answered.
-        let (mut cut, mut has_read_map) = (None, BTreeSet::new());
+        let (mut cut, mut has_read_map, mut counts) = (None, BTreeSet::new(), BTreeMap::new());
         for round in 0..SURVEYS_OF_CUT {
             let survey = Survey::take(&cluster.config, &members)?;
-            let readers = survey.answers().filter(|(_, it)| round > 0 && !it.is_map_silent);
+            let readers = survey.answers().filter(|&(node, it)| {
+                it.map_answers
+                    .is_none_or(|now| counts.insert(node, now).is_some_and(|was| now > was))
+            });
             has_read_map.extend(readers.map(|(node, _)| node));
             let lack_of_map = |reaches_map: &dyn Fn(NodeId, &Summary) -> bool| {
                 lack_of_successor(&volumes, &survey, &stopped, reaches_map)

@@ -10,7 +10,7 @@ mod queue;
 mod watcher;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -79,7 +79,7 @@ struct Shared {
     is_down: AtomicBool,
     is_superseded: AtomicBool,
     refuses_writes: AtomicBool,
-    owes_probe: AtomicBool,
+    probes_answered: AtomicU64,
     requests: Mutex<Requests>,
     submitted: Condvar,
     first_pending: Condvar,
@@ -137,7 +137,7 @@ impl Service {
             is_down: AtomicBool::new(false),
             is_superseded: AtomicBool::new(false),
             refuses_writes: AtomicBool::new(false),
-            owes_probe: AtomicBool::new(false),
+            probes_answered: AtomicU64::new(0),
             requests: Mutex::default(),
             submitted: Condvar::new(),
             first_pending: Condvar::new(),
@@ -233,12 +233,11 @@ impl Service {
         _ = self.warm_ups.try_send(());
     }
 
-    /// Soon reads the map, since a watch takes seconds to fail. Returns whether no such read has succeeded
-    /// since the last call.
-    pub fn probe(&self) -> bool {
-        let is_silent = self.shared.owes_probe.swap(true, Relaxed);
+    /// Soon reads the map, since a watch takes seconds to fail. Returns how many such reads have succeeded so far.
+    pub fn probe(&self) -> u64 {
+        let answered = self.shared.probes_answered.load(Relaxed);
         _ = self.probes.try_send(());
-        is_silent
+        answered
     }
 
     /// Hands in a request, without waiting.
@@ -501,7 +500,7 @@ impl Shared {
     fn answer_probes(&self, asked: &mpsc::Receiver<()>) {
         for () in asked {
             if self.map.ping().is_ok() {
-                self.owes_probe.store(false, Relaxed);
+                self.probes_answered.fetch_add(1, Relaxed);
             }
         }
     }

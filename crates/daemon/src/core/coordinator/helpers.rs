@@ -56,14 +56,14 @@ impl Resolver {
 }
 
 /// Answers each query with the node's [`Summary`].
-pub struct Responder(SyncSender<(Query, BTreeSet<NodeId>, bool, Vec<NodeId>)>);
+pub struct Responder(SyncSender<(Query, BTreeSet<NodeId>, u64, Vec<NodeId>)>);
 
 impl Responder {
     pub fn start(coordinator: Mailbox<Notice>, store: Snapshots) -> io::Result<Self> {
         let (queries, waiting) = mpsc::sync_channel::<(Query, _, _, _)>(QUERIES_MAX);
         thread::Builder::new().name("queries".into()).spawn(move || {
-            for (query, silent_peers, is_map_silent, barred) in waiting {
-                let barred = Some(barred);
+            for (query, silent_peers, map_answers, barred) in waiting {
+                let (map_answers, barred) = (Some(map_answers), Some(barred));
                 let (reply, outcome) = mpsc::sync_channel(1);
                 coordinator.post(Notice::Admin(Request::Status, reply));
                 if let Ok(Ok(Response::Status(status))) = outcome.recv()
@@ -71,7 +71,7 @@ impl Responder {
                     && let summary = (Summary {
                         erased_through,
                         silent_peers,
-                        is_map_silent,
+                        map_answers,
                         barred,
                         ..Summary::from(&*status)
                     })
@@ -88,10 +88,10 @@ impl Responder {
         &self,
         query: Query,
         silent_peers: BTreeSet<NodeId>,
-        is_map_silent: bool,
+        map_answers: u64,
         barred: Vec<NodeId>,
     ) {
-        _ = self.0.try_send((query, silent_peers, is_map_silent, barred));
+        _ = self.0.try_send((query, silent_peers, map_answers, barred));
     }
 }
 
