@@ -128,4 +128,7 @@ pub(crate) fn newest_handle(recovery_table: &impl RecoveryTable) -> Handle {
 #[test]
 fn golden() {
     emberfs_golden::Golden::new("recovery-table").postcard::<RecoveryEntry>("entry").check();
+    emberfs_golden::Golden::new("lock-thread")
+        .postcard::<Option<emberfs_types::Task>>("suffix")
+        .check();
 }
