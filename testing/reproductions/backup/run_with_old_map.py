@@ -7,6 +7,8 @@ VARIANT `early`: as `locate`, before the node has noticed. `outage`: also, the v
 Right (docs/backup.md): "`run` returns when the backups exist", so it fails, or the mail can be restored. The control leaves the connections alone.
 """
 
+import itertools
+import re
 import socket
 import threading
 import time
@@ -34,18 +36,36 @@ class Proxy:
             pass
 
 
+def locate_unnoticed(c, proxy):
+    """A round counts only if it has ended before node 4 notices the cut. Otherwise the cut is healed and made again."""
+
+    def has_noticed():
+        return re.search(r'"map_down": *true', must(f"emberfs status --json {c.mount(4)} || true"))
+
+    for volume in (f"v{it}" for it in itertools.count()):
+        rig.until("node 4 following the map", lambda: not has_noticed())
+        rig.CONTROL or proxy.open.clear()
+        must(f"emberfs volume create --primary 1 --replicas 2,3 {c.mount(1)}/{volume}")
+        code, said = say(f"emberfs locate --no-follow {c.mount(4)}/{volume}/ada")
+        is_right = bool(code) or said.rstrip().endswith(f"/{volume}")
+        if not is_right or not has_noticed():
+            return is_right, f"`locate` has exit code {code}: {said}"
+        proxy.open.set()
+
+
 def case():
     c, proxy = Plant(4, tail=schedule()), Proxy()
     c.enroll(4), must(f"sed -i s/:2379/:2479/ {c.config(4)}"), c.up()
+    if rig.VARIANT == "no-follow":
+        return locate_unnoticed(c, proxy)
     rig.CONTROL or proxy.open.clear()
     if rig.VARIANT == "recursive":
         proxy.open = threading.Event()
         proxy.open.set()
     must(f"emberfs volume create --primary 1 --replicas 2,3 {c.mount(1)}/v")
-    if rig.VARIANT in ("outage", "no-follow"):
-        if rig.VARIANT == "outage":
-            c.kill(1, 2)
-        code, said = say(f"emberfs locate {'--no-follow' * (rig.VARIANT == 'no-follow')} {c.mount(4)}/v/ada")
+    if rig.VARIANT == "outage":
+        c.kill(1, 2)
+        code, said = say(f"emberfs locate {c.mount(4)}/v/ada")
         return bool(code) or said.rstrip().endswith("/v"), f"`locate` has exit code {code}: {said}"
     mail = deliver(f"{c.mount(1)}/v/ada", 30)
     time.sleep(0 if rig.VARIANT in ("recursive", "early") else 12)
