@@ -51,3 +51,9 @@ So an `unlink` whose lookup found one link now gets `ESTALE` if a later lookup h
 
 A `rename` over the file is not refused, since its one repetition [may be needed](bm6-rename-between-links.md) for other races. And a third caller that takes an old reply late can make the kernel discard the remover's count too, which the daemon cannot see.
 `known_bug_a_link_whose_lookup_precedes…` shows a kernel that has kept the count of one.
+
+## `ESTALE` beside two removals (XL3)
+
+The independent test of that fix had processes link and unlink a name on one bare mount, while another machine kept making it. 12 of 24,500 calls of `link` gave `ESTALE`, and about as many before the fix.
+The kernel repeats a lookup only once, and the repetition can meet a second removal. **This is open.** To deliver that reply would let the kernel answer `ENOENT` for a name that may exist, which a program would believe. So we kept the error that says to retry, and built no fix.
+`known_bug_a_link_beside_two_such_removals…` shows it.

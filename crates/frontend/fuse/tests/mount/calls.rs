@@ -326,6 +326,46 @@ fn a_link_beside_the_removal_of_what_seemed_the_last_link_finds_its_file() {
     assert_eq!(errno(linked), libc::EPERM);
 }
 
+/// Each removal has the `link` repeat its lookup, which the kernel does only once.
+#[test]
+#[should_panic(expected = "the link gets ESTALE")]
+fn known_bug_a_link_beside_two_such_removals_gets_no_estale() {
+    let machine = with_uncounted_link(|_| false);
+    machine.answer_with(|files, call| {
+        files.link("message", "other");
+        Some(files.execute(call))
+    });
+    fs::create_dir(machine.path("spam")).unwrap();
+    fs::rename(machine.path("other"), machine.path("spam/copy")).unwrap();
+    let _keeps_inode = File::open(machine.path("trash/copy")).unwrap();
+    let removes = |call: &Call| matches!(call.op, Op::Remove { .. });
+    let asks = |call: &Call| matches!(&call.op, Op::Lookup(it) if it.as_bytes() == b"message");
+    let mut lookups = 0;
+    machine.answer_with(move |files, call| {
+        lookups += u32::from(asks(call));
+        let waits = removes(call) || (asks(call) && lookups == 2);
+        (!waits).then(|| files.execute(call))
+    });
+    let remove = |name| {
+        fs::remove_file(machine.path(name)).unwrap();
+        fs::metadata(machine.path("")).unwrap();
+    };
+    let linked = std::thread::scope(|scope| {
+        scope.spawn(|| remove("trash/copy"));
+        machine.await_call(removes);
+        let linking =
+            scope.spawn(|| fs::hard_link(machine.path("message"), machine.path("inbox/new")));
+        machine.await_call(asks);
+        machine.answer_oldest();
+        machine.await_call(asks);
+        scope.spawn(|| remove("spam/copy"));
+        machine.await_call(removes);
+        machine.answer_waiting(true);
+        linking.join().unwrap()
+    });
+    assert_ne!(errno(linked), libc::ESTALE, "the link gets ESTALE");
+}
+
 /// The kernel discards the count that the `link` is given, since the `unlink` has been given one meanwhile.
 #[test]
 fn a_link_whose_lookup_spans_that_of_such_a_removal_finds_its_file() {
