@@ -30,3 +30,8 @@ Release 0.4's markers have no terms, and so count only at their first path.
 ## Test
 
 `backup::markers`. Five of its six tests fail without the fix. The sixth shows that an unfinished restore into another directory still spoils no backup.
+
+## A marker among the files that may have moved (XT1)
+
+The independent test of this fix found a regression. A restore copied a removed volume's last tree into `EMBERFS-MAYBE-MOVED`, with an old marker in it. That marker now counted there, so every later backup of the root volume passed for half restored.
+Markers and temporary files are now left out of those trees, as they were of the removals. Case XT1 shows it.

@@ -21,3 +21,8 @@ If `tmp` itself was removed, the name still comes back with it, since it may hav
 ## Test
 
 `the_name_that_a_delivery_has_used…` in `backup`.
+
+## After the whole home has come back (XT5)
+
+The independent test of this fix found that such a name still hid the message. If the home had been removed and undeleted, a second `undelete` took the name in `tmp` for the folder to which the message had been filed.
+A name there no longer counts as an arrival. Case XT5 shows it.

@@ -73,6 +73,8 @@ impl Undelete {
     /// The files that have been moved within a removed directory, each with the folder that it has left.
     pub(super) fn filed_below(&self, top: &Directory) -> Result<InFolders> {
         let (mut then, mut now) = (InFolders::new(), InFolders::new());
+        // Those of `now` that a user sees.
+        let mut seen = InFolders::new();
         let mut waiting = BTreeMap::from([(top.path.clone(), top.former.clone())]);
         let mut existing = BTreeSet::from([top.path.clone()]);
         while let Some((dir, former)) = waiting.pop_first() {
@@ -87,6 +89,7 @@ impl Undelete {
                 }
             }
             let found = if existing.contains(&dir) { list(&dir, |_| true)? } else { Vec::new() };
+            let is_seen = !is_for_deliveries(&dir);
             for (path, id, is_directory) in
                 found.into_iter().filter(|it| it.1.volume == self.volume)
             {
@@ -95,11 +98,12 @@ impl Undelete {
                     waiting.entry(path).or_default();
                 } else {
                     now.insert((id.inode, folder_of(&dir)));
+                    seen.extend(is_seen.then(|| (id.inode, folder_of(&dir))));
                 }
             }
         }
         let mut arrivals = BTreeMap::<_, usize>::new();
-        now.difference(&then).for_each(|(inode, _)| *arrivals.entry(inode).or_default() += 1);
+        seen.difference(&then).for_each(|(inode, _)| *arrivals.entry(inode).or_default() += 1);
         // A folder that is not back can have lost a file only by being renamed itself.
         let mut lacking: Vec<_> = then.difference(&now).collect();
         lacking.sort_by_key(|(_, folder)| !existing.contains(folder));

@@ -241,8 +241,12 @@ fn open_regular(target: &Target, path: &Path, flags: OFlags) -> Option<File> {
 
 /// Whether a removed file is one that a restore had made for itself.
 pub fn is_left_by_restore(removal: &Removal) -> bool {
-    let name = OsStr::from_bytes(removal.name.as_bytes());
-    removal.kind != Kind::Directory && (is_name(name) || Temporaries::maker_of(name).is_some())
+    removal.kind != Kind::Directory && is_restores_own(OsStr::from_bytes(removal.name.as_bytes()))
+}
+
+/// Whether this is the name of a marker or of a temporary file.
+pub fn is_restores_own(name: &OsStr) -> bool {
+    is_name(name) || Temporaries::maker_of(name).is_some()
 }
 
 /// Whether a removed file is a marker that no finished restore has emptied. Nothing shows whether it

@@ -508,6 +508,8 @@ impl Search<'_> {
         }
         above.into_iter().try_for_each(|it| self.target.make_directory(it).map(drop))?;
         self.has_found = true;
-        Tree::new(index, self.target, self.progress, &|_| Ok(())).restore(listing)
+        Tree::new(index, self.target, self.progress, &|_| Ok(()))
+            .without_leftovers()
+            .restore(listing)
     }
 }

@@ -138,6 +138,7 @@ pub struct Tree<'a> {
     taken: Option<Taken<'a>>,
     /// The path that the target stands for, if the tree must be whole, and the restore's backups.
     whole_path: Option<(PathBuf, &'a Choice)>,
+    omits_leftovers: bool,
     waiting_files: Vec<Link>,
     /// Directories get their attributes once all that they hold exists, and in groups that come
     /// after the groups below them.
@@ -161,6 +162,7 @@ impl<'a> Tree<'a> {
             mount_point,
             taken,
             whole_path: None,
+            omits_leftovers: false,
             waiting_files,
             waiting_directories,
             waiting,
@@ -169,6 +171,12 @@ impl<'a> Tree<'a> {
 
     pub const fn beside(mut self, taken: Taken<'a>) -> Self {
         self.taken = Some(taken);
+        self
+    }
+
+    /// Leaves out what earlier restores had made for themselves. A marker counts wherever it lies.
+    pub const fn without_leftovers(mut self) -> Self {
+        self.omits_leftovers = true;
         self
     }
 
@@ -239,6 +247,9 @@ impl<'a> Tree<'a> {
 
     fn flush(&mut self) -> Result<()> {
         let (index, target) = (self.index, self.target);
+        if self.omits_leftovers {
+            self.waiting_files.retain(|it| !it.1.file_name().is_some_and(marker::is_restores_own));
+        }
         self.files.restore(mem::take(&mut self.waiting_files))?;
         for group in self.waiting_directories.drain(..) {
             parallel::map(group, |((inode, path), kept)| {
