@@ -76,3 +76,16 @@ We built two refusals, and ran each on three real nodes. Two processes repeated 
 A reply that has been written cannot be taken back, it must have a size, and the kernel takes that size whenever the caller next runs. `FIONREAD` and mappings then use it without a request.
 So the only way to keep a later append from being undone is not to acknowledge it until the caller has run. Any user can keep a process of its own from running for as long as it likes, and other machines' calls would wait or fail for that long.
 Refusing the call does not help, since the daemon cannot know beforehand which caller will be starved, and would have to refuse every `chmod`, `chown`, `utimes` and `link`.
+
+## An attempt at M5-copy
+
+A truncation that is reported before the reply crosses it, and a crossed reply delays no later invalidation. So the growth that follows overtakes the reply, and puts the size in doubt.
+We built a change that tells those two things apart:
+
+- Such a truncation raises the size in the reply to its own, and leaves the reply to be corrected afterwards, as now.
+- Later invalidations still wait for the caller. Only a reply that they have in fact overtaken puts the size in doubt.
+
+On three real nodes and a crowded machine, another node shrank and grew a file beside loops of `fchmod` and `futimens`. Of 360 calls of `copy_file_range`, 64 gave `EPERM` without the change, and 4 with it.
+None had a wrong length, and all 120 calls with `RWF_APPEND` landed at the end. We did not trace the 4. By reading, a caller that is starved for 500 ms still causes the error, and [that gap cannot be closed](#why-the-gap-after-500-ms-cannot-be-closed).
+
+So it makes the error rarer, and does not end it. It also narrows a guard against a false end of file, and came too late for an independent attack, so we left it out.

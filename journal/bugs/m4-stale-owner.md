@@ -46,3 +46,10 @@ While a node that had the directory open was frozen, a `chown` elsewhere took 3 
 
 The kernel compares the caller with the one owner that it has cached, before it sends a request. That node cannot know the new owner, and no owner matches every caller, so no value that we could store turns `EPERM` into `EIO`.
 Marking the inode as bad at each lapse would, but would break every open directory for good after a short outage. Mounting without `default_permissions` would move all checks of permissions into the daemon. The call could not succeed in either case.
+
+### The attempt without `default_permissions`
+
+We built it, with the caller's credentials in each lookup, creation, link and open, so that the primary judges them. On three real nodes the `fchmod` then gave `EIO`, and another user was still kept from a private file and a private directory.
+
+But some calls make no request, and without that option the kernel does not check them either. That user opened root's FIFO of mode 0600. He also added an inotify watch to root's directory of mode 0700, and was told the name of a new file in it.
+Both give `EACCES` today. So the change trades the wrong error for a leak, and we dropped it.

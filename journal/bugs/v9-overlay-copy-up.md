@@ -36,3 +36,15 @@ All 48 calls gave `EACCES`, as on tmpfs. Half of them ran beside a loop of `fall
 
 The kernel's stack, which now [shows io_uring](m1-io-uring-position.md#the-kernels-stack), would also show that overlayfs makes an open. But it does not show who mounted the overlay, and any user can mount one in a user namespace.
 To trust such opens would let that user read a file by a mode that the kernel has kept too long, which a loop of `fallocate` arranges. We judged that from the code, and kept the needless error.
+
+## Attempts
+
+We then built it in two forms, and ran each on three real nodes. Both mend case V9b. As a check, an ordinary user mounted an overlay in a user namespace. Beside a loop of `fallocate`, another machine gave root's file mode 0600, and then wrote a secret into it.
+
+| the kernel's word is taken | the user read the secret |
+| --- | --- |
+| Never, as today | in 0 of 20 rounds |
+| If the caller's stack shows overlayfs | in 20 of 20 |
+| The same, unless the kernel has yet to keep a new mode of the file | in 0 of 20, but in 18 of 20 if the loop ended while the `open` stalled after its check |
+
+The request does not say by which mode the kernel has judged it. Both forms trade a needless error for a leak, so we dropped them. We did not try to remember, for each thread, whether the kernel had kept its last reply.
