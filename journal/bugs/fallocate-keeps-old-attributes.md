@@ -50,3 +50,19 @@ A change of mode [no longer has that effect](new-mode-refuses-locks.md). A trunc
 
 The kernel keeps a lookup only if no `fallocate` of the file is under way or ends between the request and the taking of its reply. Holding back replies makes such a gap between [writes](j30-the-mount-guesses-at-its-limits.md), but not here:
 an `fallocate` is under way from before its request until after its reply, whether we delay it or refuse it. So nothing that the daemon answers can give the kernel the new size or mode, and without the errors the calls would use the old ones.
+
+### An attempt under the inode's lock
+
+That holds for lookups. But the kernel keeps any reply to a change of attributes, and makes that call between two `fallocate`s, under the inode's lock.
+So we had the invalidator follow a refused lookup with a `chown` that changes nothing, which the daemon answered with the file's attributes. No acknowledgement waited for it, so two machines could not wait for each other.
+
+On three real nodes, six processes repeated `fallocate`. Another machine changed the mode, or truncated the file, and then called `fsync`.
+
+| the next call here | without it | with it |
+| --- | --- | --- |
+| `open` gave a needless `EACCES` | 15 of 15 | 10 of 15 |
+| a lock from the end gave `EIO` | 15 of 15 | 13 of 15 |
+| the same lock 0.8 s later | 1 of 15 | 0 of 15 |
+
+It failed. The call comes before the invalidator has had its turn, and a lock that arrives just afterwards may still have been counted from the old size. Only a delayed acknowledgement would prevent that, which is [the deadlock](f5-fallocate-stalls-takeover.md).
+`access` gave no `EIO` in either run. We did not try to have `open` wait for the refresh, as `access` does.
