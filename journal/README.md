@@ -470,6 +470,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [Independent tests of release 0.4, and of its first fixes](checks/independent-tests-of-0.4.md)
 - [Independent tests of a3776512, and of its fixes](checks/independent-tests-of-a3776512.md)
 - [Independent tests of 447e5fa2, and of its fixes](checks/independent-tests-of-447e5fa2.md)
+- [Independent tests of 270774ff, and of its fixes](checks/independent-tests-of-270774ff.md)
 - [RT8. A restore of part of a lost home lets every user read it](bugs/rt8-restore-opens-a-home.md)
 - [OP2. A failed restore deleted others' files](bugs/op2-failed-restore-deletes-others-files.md)
 - [OP8. A stalled restore deleted the file that a second one had finished](bugs/op8-stalled-restore-deletes-a-finished-file.md)

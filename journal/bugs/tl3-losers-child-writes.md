@@ -28,7 +28,7 @@ It waits for their locks, meets their losses, and carries their tags to another 
 
 A child's write still succeeds if the holder had exited before the node knew of the loss, or if a holder that was not the opener exits before the child's first write. We ran the first of these, and saw the write land.
 That needs no fault: the exit ends the lock, so on a local disk the same write lands on the next holder's data.
-Nor is a child stopped that opens the file itself, which stays open as TL3f. It has neither the lock nor a descriptor of the holder's, and fencing it would stop every program that a shell with a stale lock file starts.
+Nor is a child stopped that opens the file itself, which stays open as TL3f, with the orphan that is no longer known to be a descendant. It has neither the lock nor a descriptor of the holder's, and fencing it would stop every program that a shell with a stale lock file starts.
 
 ## Cost
 

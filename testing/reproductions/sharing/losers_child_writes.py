@@ -5,6 +5,7 @@ A process on node 2 locks `file.lock` with fcntl, opens `file`, and has `cat` wr
 Node 2 is cut off until node 3 has taken the lock and synced a record. After the cut, `cat` gets its input.
 VARIANT is mount (the default) or library. With `-inherited` after that, the holder's parent has opened `file`.
 With `-exit`, the holder exits after the cut and before `cat` writes. With `-own`, the child opens `file` itself.
+With `-orphan`, the writer is a grandchild whose parent has exited, and the holder's parent has opened `file`.
 Right: node 3's record is still there. The control uses flock.
 """
 
@@ -32,9 +33,10 @@ def case():
     other = rig.Process()
     fd, fd_lock = (other.must(f"os.open('{it}', os.O_RDWR)") for it in (far, f"{far}.lock"))
     lock = "fcntl.flock" if rig.CONTROL else "fcntl.lockf"
-    given = os.open(near, os.O_RDWR) if twist == "inherited" else None
+    given = os.open(near, os.O_RDWR) if twist in ("inherited", "orphan") else None
     source, feed = os.pipe()
-    child = ["sh", "-c", f"exec cat 1<> {near}"] if twist == "own" else ["cat"]
+    scripts = {"own": f"exec cat 1<> {near}", "orphan": "exec 7<&0 8>&1; (cat <&7 9>&1 >&8 &) | cat > /dev/null"}
+    child = ["sh", "-c", scripts[twist]] if twist in scripts else ["cat"]
     holder = subprocess.Popen(
         [sys.executable, "-c", HOLDER.format(near=near, given=given, source=source, lock=lock, child=child)],
         stdin=subprocess.PIPE,

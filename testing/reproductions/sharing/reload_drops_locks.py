@@ -21,11 +21,13 @@ def case():
     cluster.volume("v")
     near, far, holder, rival = f"{cluster.mount(4)}/v", f"{cluster.mount(2)}/v", Process(), Process()
     holder.must(f"(file := os.open('{near}/index', os.O_RDWR | os.O_CREAT), fcntl.lockf(file, fcntl.LOCK_EX))")
+    is_guarded = True
     if VARIANT == "lock-file":
         maker = Process()
         maker.must(f"os.close(os.open('{near}/dovecot-uidlist.lock', os.O_CREAT | os.O_EXCL))")
         removal = (maker if CONTROL else Process()).ask(f"os.unlink('{near}/dovecot-uidlist.lock')")
-        need(removal == (None if CONTROL else "EBUSY"), f"the removal gave {removal}")
+        need(removal in (None, "EBUSY"), f"the removal gave {removal}")
+        is_guarded = removal == (None if CONTROL else "EBUSY")
     else:
         work = "touch locked; sleep 100"
         subprocess.Popen(
@@ -43,8 +45,9 @@ def case():
     figure = (
         f"after the reload the holder's write gave {wrote}, and node 2 got {taken}"
         + ", and the running script's lock too" * runs_twice
+        + ". The lock file's removal had the wrong result" * (not is_guarded)
     )
-    return (taken, wrote, runs_twice) == ("EAGAIN", 1, False), figure
+    return is_guarded and (taken, wrote, runs_twice) == ("EAGAIN", 1, False), figure
 
 
 main(case)
