@@ -93,3 +93,9 @@ start the volume's nodes. It now gives that advice. The test is unchanged, and a
 
 This expected failure showed its bug at once in one full run, and in none of five tries in the next. We know of no change between them that bears on it, so the bug stays open.
 The case is now `timed`, and NC6 lacks an expected failure that `make test` runs.
+
+## A restore that warned on a nearly full disk
+
+`the_restore_of_one_volume_keeps_or_reports…` failed four times within six minutes, while other builds shared the disk, and in none of 28 runs afterwards. The restore had warned that moved files might be missing.
+A node sheds its trash every 5 s once less than a twentieth of its disk is free, and the warning is then right. With 9 GB free of 200 the test failed in four runs of six, and with 199 GB in none of six.
+We did not record the free space during the first failures. The test is unchanged, and the manual now asks for that room.

@@ -37,4 +37,4 @@ With too few processors for the load, a node can still call its disk slow. It di
 
 ## Test
 
-Case Z1, which is `timed`. `a_thread_leaves_its_core_to_digestion_while_that_is_behind` and `an_urgent_checkpoint_leaves_its_backlog_to_the_sync` test the two parts.
+Case Z1, which is `timed`. The reported case passes unchanged on 1da62544 with 32 cores: the replica was in sync after 0.2 s. `a_thread_leaves_its_core_to_digestion_while_that_is_behind` and `an_urgent_checkpoint_leaves_its_backlog_to_the_sync` test the two parts.

@@ -9,6 +9,7 @@ restarted: node 3 is restarted while a process there has its working directory o
   Control: nobody is inside the mount, and the watch gets `IN_UNMOUNT`.
 killed: the same, but all of the node's processes are killed at once. No call can raise an event then, so `IN_IGNORED` is right too.
   A watch outside the mount must go on.
+no-rescan: as `killed`, but `IN_IGNORED` is not enough.
 Right ("inotify reports the changes of every machine"): the watch gets `IN_MODIFY`, a rescan or `IN_UNMOUNT` within 8 s.
 """
 
@@ -18,6 +19,8 @@ import time
 
 from rig import CONTROL, VARIANT, WORK, Dev, Process, eventually, main, spawn, until
 from watcher import Watcher
+
+STOPS = ("restarted", "killed", "no-rescan")
 
 
 def has_ended(pid: int) -> bool:
@@ -54,21 +57,21 @@ def case():
             time.sleep(CONTROL)
             os._exit(0)
         os.waitpid(child, 0)
-    elif VARIANT in ("restarted", "killed"):
+    elif VARIANT in STOPS:
         file, bystander = os.open(f"{far}/watched/file", os.O_WRONLY | os.O_CREAT), Process()
         bystander.must(f"os.chdir('{WORK if CONTROL else near}')")
         watcher.watch(f"{near}/watched")
         os.mkdir(f"{WORK}/local"), other.watch(f"{WORK}/local")
         time.sleep(3)
         watcher.events(0.1)
-        kill_and_start(cluster) if VARIANT == "killed" else cluster.allow_reloads(3)
+        cluster.allow_reloads(3) if VARIANT == "restarted" else kill_and_start(cluster)
     else:
         file, mover = os.open(f"{near}/old/file", os.O_WRONLY | os.O_CREAT), near if CONTROL else far
         watcher.watch(f"{near}/watched"), watcher.watch(f"{near}/old")
         time.sleep(1)
         os.rename(f"{mover}/old/file", f"{mover}/watched/file")
     time.sleep(2)
-    events = watcher.events(0.1) * (VARIANT in ("restarted", "killed"))
+    events = watcher.events(0.1) * (VARIANT in STOPS)
     os.write(file, b"news"), os.fsync(file)
     is_told = eventually(
         lambda: events.extend(watcher.events(0.5))
