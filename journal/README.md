@@ -653,6 +653,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [K49. One unanswered call made a reload drop the node's locks](bugs/k49-unanswered-call-costs-the-locks.md)
 - [TL3. A fenced holder's descriptors still wrote in its children](bugs/tl3-losers-child-writes.md)
 - [XF1 to XF3. Two gaps and a needless error in the fences of inherited descriptors](bugs/xf1-gaps-in-loans.md)
+- [YL1 to YL3. What the inspection of lenders missed, and what it cost](bugs/yl1-more-gaps-in-loans.md)
+- [YC1. A node that started with a revoked certificate never takes its tenure](bugs/yc1-revoked-at-its-start.md)
 - [A second after a takeover, one late heartbeat failed a call](bugs/one-late-heartbeat-fails-a-call.md)
 - [SH9. A fenced descriptor still changed its file's attributes](bugs/sh9-fenced-descriptor-changes-attributes.md)
 - [ST7. Damage to a replica's index fenced that server's lock holders](bugs/st7-index-damage-takes-locks.md)

@@ -29,6 +29,8 @@ Leads:
 | Locks and fences, at bbbc3ba5 | XF1 to XF4. XF1 and XF3 are losses. | XF2, XF4 | AF3, UF4, J8, version 2, and a slow etcd |
 | The library and inotify, at bbbc3ba5 | XL1 to XL4 | XL1, XL2 | VL6, J5's `select` and `adddup2`, V25h through links, and mixed releases |
 | Commands and backups, at bbbc3ba5 | XT1 to XT5 | All but XT5 | Mixed releases, and an etcd of several members |
+| The core's repairs, at 1da62544 | YC1 | YC1 | XC3, mixed releases, and etcd with users |
+| The clients' repairs, at 1da62544 | YL1 to YL3. YL1 is a loss. | YL2, YL3 | Locks that reach a lender over a socket, and ancestors that the daemon cannot read |
 
 Leads:
 
@@ -36,6 +38,8 @@ Leads:
 - Since V25h, `pathconf` and a `truncate` with a bad size wait 4.1 s in an outage. Root's `locate` took 16 s to fail with its volume down and etcd frozen.
 - A disk that is replaced under a running supervisor may change the server's id only at the next restart, which then needs etcd.
 - The bound on `EMBERFS-MAYBE-MOVED` ignores extended attributes and directories.
+- With a full primary and both replicas cut off from etcd, the primary hands over and is elected again every 1.5 s, perhaps since VC4's fix.
+- By the code, a displaced server's `Watch`, `Abandon` and `Following` are not filtered, and a primary remembers only one former server.
 - `a_file_that_is_made_while_its_volume_is_being_removed…` once waited in vain for a removal, on a debug build with four busy cores. The command succeeds only in the 2 ms of each round in which the volume is empty.
 
 ## Edited tests
@@ -48,6 +52,7 @@ Those tests also judged each edit of an existing test in their group, mostly by 
 | `a_restart_fences_the_lock_holders_of_each_shard_and_nobody_else` | Weaker in "nobody else", which hid XF2. XF2's own tests now cover that. |
 | D1r | Its unit test shows little, and its case is `timed`. That case passes because the old release does not start (D1s). |
 | `a_strangers_syncfs…` | It allows the needless error that AF3's fix costs. |
+| The simulator's seed 520096715 | It allows any refused read in that seed. A directed test now shows the bug. |
 | `a_restore_in_the_backups_own_cluster_brings_back…` | It lost both its assertions about the warning, and case AR1d covers one. |
 
 Eight reported cases of 1156deb3 can no longer be set up, each because of a sound fix. Our copies of LI5a, LI5b, MA4a, SH1c, SH1d and OP8 show their bugs on 1156deb3, and were judged as strict.

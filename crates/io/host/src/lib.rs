@@ -23,7 +23,8 @@ pub use idle_processors::IdleProcessors;
 pub use origin::Origin;
 pub use proc_status::{ProcStatus, ancestors};
 pub use processes::{
-    Processes, grow_descriptor_table, is_alive, nearest_ancestors, pid, raise_descriptor_limit,
+    Processes, grow_descriptor_table, has_lost_its_pid, is_alive, nearest_ancestors, pid,
+    raise_descriptor_limit,
 };
 pub use requirements::{Unsupported, check_kernel, check_privileges, is_uring_disabled};
 pub use sys::{lower_priority, set_time_slice};

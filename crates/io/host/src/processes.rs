@@ -179,12 +179,18 @@ impl AsFd for Processes {
 
 /// A process's ancestors, from its parent up to any that has just ended.
 pub fn nearest_ancestors(process: ProcessId) -> Vec<ProcessId> {
-    let identify = |pid| {
-        let pidfd = pidfd_open(crate::pid(pid)?, PidfdFlags::empty()).ok()?;
-        Some(ProcessId { pid, started: rustix::fs::fstat(pidfd).ok()?.st_ino })
-    };
     let pids = std::iter::successors(parent(process.pid), |&pid| parent(pid));
-    pids.take(ANCESTORS_MAX).map_while(identify).collect()
+    pids.take(ANCESTORS_MAX).map_while(owner_of_pid).collect()
+}
+
+/// Whether a process has ended, and another one is known to have its pid.
+pub fn has_lost_its_pid(process: ProcessId) -> bool {
+    owner_of_pid(process.pid).is_some_and(|it| it != process)
+}
+
+fn owner_of_pid(pid: u32) -> Option<ProcessId> {
+    let pidfd = pidfd_open(crate::pid(pid)?, PidfdFlags::empty()).ok()?;
+    Some(ProcessId { pid, started: rustix::fs::fstat(pidfd).ok()?.st_ino })
 }
 
 /// A process or thread id in the form that system calls take, if it can be one.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use emberfs_admin::Config;
 use emberfs_engine::{Inspection, LostLock};
 use emberfs_fuse::{Descriptors, Naming};
-use emberfs_host::{ProcStatus, Processes};
+use emberfs_host::{ProcStatus, Processes, has_lost_its_pid};
 use emberfs_types::{Call, CallId, Recipient};
 
 use super::Shard;
@@ -92,6 +92,11 @@ impl Shard {
         // A crowd that has lost its locks must not hold up the processes that had none.
         let queue = user ^ (u32::from(inspection.is_loser) << 31);
         listing.push(queue, move || {
+            // A lender may have exited long ago.
+            let is_gone = has_lost_its_pid(inspection.process);
+            if is_gone {
+                inspection.locks.clear();
+            }
             let own = Descriptors::of(inspection.process.pid, &mount);
             let (mut ended, present): (Vec<_>, Vec<_>) =
                 inspection.locks.iter().copied().partition(|lock| mounts.has_ended(lock.handle));
@@ -114,7 +119,8 @@ impl Shard {
                     found.retain(|lock| open.iter().any(|it| it.has_lock(lock.handle, lock.owner)));
                 }
                 let found: Vec<_> = found.iter().chain(&ended).map(|lock| lock.handle).collect();
-                inspection.was_too_late = ProcStatus::lacks_descriptors(inspection.process.pid);
+                inspection.was_too_late =
+                    is_gone || ProcStatus::lacks_descriptors(inspection.process.pid);
                 let Some(common) = common.upgrade() else { return };
                 common.mailboxes.tell(id, move |shard: &mut Shard| {
                     shard.engine.handle_inspected(&inspection, &found);
