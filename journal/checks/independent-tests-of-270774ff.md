@@ -42,6 +42,15 @@ Leads:
 - By the code, a displaced server's `Watch`, `Abandon` and `Following` are not filtered, and a primary remembers only one former server.
 - `a_file_that_is_made_while_its_volume_is_being_removed…` once waited in vain for a removal, on a debug build with four busy cores. The command succeeds only in the 2 ms of each round in which the volume is empty.
 
+## The promises again, at 1da62544
+
+Six recorded runs, three with each clock, made 1.6 million calls with no confirmed write lost and no stale read. The longest wait was 4.64 s, and ten takeovers came at most 0.25 s after the lease's end.
+26 rounds of operators' steps kept all 6,722 messages. The checkers caught all seven faults that were planted in these records. Only the fixes of XT1, XT5, YL2 and YL3 are later.
+
+It did not cover promises 78 to 94, lossy links, a frozen leader of etcd, or mixed releases. Many other promises were checked only in part.
+
+Leads: after two faults, an election was not won although both other nodes had voted, and over 100 calls got `EIO` in 4.48 s. One round of damage had 51 errors before its repair. On the bare mount, 3.8 MB of 17 were cold after a takeover.
+
 ## Edited tests
 
 Those tests also judged each edit of an existing test in their group, mostly by reading. All were as strict or stricter, except these:
