@@ -655,6 +655,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [XF1 to XF3. Two gaps and a needless error in the fences of inherited descriptors](bugs/xf1-gaps-in-loans.md)
 - [YL1 to YL3. What the inspection of lenders missed, and what it cost](bugs/yl1-more-gaps-in-loans.md)
 - [YC1. A node that started with a revoked certificate never takes its tenure](bugs/yc1-revoked-at-its-start.md)
+- [ZF3. A second undelete doubles a message that was delivered by link](bugs/zf3-undelete-doubles-a-linked-message.md)
 - [A second after a takeover, one late heartbeat failed a call](bugs/one-late-heartbeat-fails-a-call.md)
 - [SH9. A fenced descriptor still changed its file's attributes](bugs/sh9-fenced-descriptor-changes-attributes.md)
 - [ST7. Damage to a replica's index fenced that server's lock holders](bugs/st7-index-damage-takes-locks.md)

@@ -16,11 +16,16 @@ The independent test of [the repairs of XF1 to XF3](xf1-gaps-in-loans.md) found 
 
 ## Fixes
 
-A process whose pid has passed on counts as having no descriptors. A shard keeps the inspections of its last 1,024 lenders.
-Keeping each only until its last borrower's exit did not help, since the appends never overlap. A lender that is sent a lock's descriptor over a socket after its inspection is missed.
+A process whose pid has passed on counts as having no descriptors, which fixes YL2. That misses a pid which a thread has taken, since `pidfd_open` refuses one (ZF1, open).
+
+YL3 is open after two attempts. Keeping a lender's inspection until its last borrower's exit did not help, since the appends never overlap.
+Keeping the inspections of the last 1,024 lenders brought the median back to 2 ms. But the independent test at 1f8c85d0 then lost a synced record: a lender was sent a `flock` over a socket after its inspection, and still counted as clear (ZF2b).
+We undid that, since it bought speed with safety. It had not helped with a `flock` that is taken again and again, either.
+
+The same loss remains if the lender was inspected for a write of its own (ZF2a), and no fix has been tried. `may_have_received` and `expire_inspections` cover only the caller, and should cover its lenders.
 
 YL1 is open, and no fix has been tried. The flush at the heir's exit names the lost open file (`is_unaware_heir`), and could mark it as a loser. On a local disk that exit would end the lock too.
 
 ## Tests
 
-Cases YL1 to YL3. YL3 is `timed`.
+Cases YL1 to YL3, ZF1, ZF2a and ZF2b. YL3 and ZF2b are `timed`.

@@ -31,6 +31,7 @@ Leads:
 | Commands and backups, at bbbc3ba5 | XT1 to XT5 | All but XT5 | Mixed releases, and an etcd of several members |
 | The core's repairs, at 1da62544 | YC1 | YC1 | XC3, mixed releases, and etcd with users |
 | The clients' repairs, at 1da62544 | YL1 to YL3. YL1 is a loss. | YL2, YL3 | Locks that reach a lender over a socket, and ancestors that the daemon cannot read |
+| YL2, YL3, XT1 and XT5, at 1f8c85d0 | ZF1 to ZF3. ZF2 is a loss. | One form of ZF2, for which YL3's fix was undone | |
 
 Leads:
 
@@ -45,7 +46,7 @@ Leads:
 ## The promises again, at 1da62544
 
 Six recorded runs, three with each clock, made 1.6 million calls with no confirmed write lost and no stale read. The longest wait was 4.64 s, and ten takeovers came at most 0.25 s after the lease's end.
-26 rounds of operators' steps kept all 6,722 messages. The checkers caught all seven faults that were planted in these records. Only the fixes of XT1, XT5, YL2 and YL3 are later.
+26 rounds of operators' steps kept all 6,722 messages. The checkers caught all seven faults that were planted in these records. Only the fixes of XT1, XT5 and YL2 are later.
 
 It did not cover promises 78 to 94, lossy links, a frozen leader of etcd, or mixed releases. Many other promises were checked only in part.
 

@@ -157,7 +157,7 @@ impl<L: RecoveryTable> Writers<L> {
                 Standing::Clear => {}
                 unsure @ Standing::Unsure(_) => return unsure,
                 Standing::Uninspected(volume) => {
-                    self.inspect_lender(lender, volume);
+                    self.inspect_lender(process, lender, volume);
                     worst = Standing::Uninspected(volume);
                 }
             }

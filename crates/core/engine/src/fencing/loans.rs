@@ -4,15 +4,12 @@
 //! descriptor is doing the holder's work. The kernel does not say through whose hands a descriptor has gone,
 //! so its *lenders* are its opener and the writer's ancestors, except for those above the opener.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 
 use emberfs_types::{Call, Handle, ProcessId, RecoveryTable, ShardId, VolumeId};
 use rustc_hash::FxHashMap;
 
 use super::Writers;
-
-/// Beyond this many lenders, the oldest must be inspected again.
-const INSPECTED_MAX: usize = 1024;
 
 /// A descriptor that its user has not opened.
 #[derive(Clone, Debug, Default)]
@@ -25,13 +22,13 @@ pub(super) struct Loans {
     shard: ShardId,
     /// Each borrower's, as they were at its first write.
     ancestors: FxHashMap<ProcessId, Vec<ProcessId>>,
-    /// The lenders that have been inspected, oldest first. The node may never hear of their exits.
-    inspected: VecDeque<ProcessId>,
+    /// The lenders that have been inspected for each borrower. The node may never hear of their own exits.
+    inspected: FxHashMap<ProcessId, BTreeSet<ProcessId>>,
 }
 
 impl Loans {
     pub fn new(shard: ShardId) -> Self {
-        Self { shard, ancestors: FxHashMap::default(), inspected: VecDeque::new() }
+        Self { shard, ancestors: FxHashMap::default(), inspected: FxHashMap::default() }
     }
 }
 
@@ -49,14 +46,8 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     /// Asks for an inspection of a lender for a volume's locks, unless one is under way.
-    pub fn inspect_lender(&mut self, lender: ProcessId, volume: VolumeId) {
-        let inspected = &mut self.loans.inspected;
-        if !inspected.contains(&lender) {
-            inspected.push_back(lender);
-        }
-        if inspected.len() > INSPECTED_MAX {
-            self.lock_holders.forget_lender(inspected.pop_front().expect("it is not empty"));
-        }
+    pub fn inspect_lender(&mut self, borrower: ProcessId, lender: ProcessId, volume: VolumeId) {
+        self.loans.inspected.entry(borrower).or_default().insert(lender);
         self.heirs.wanted.extend(self.lock_holders.inspect_lender(lender, volume));
     }
 
@@ -94,5 +85,8 @@ impl<L: RecoveryTable> Writers<L> {
     /// Forgets a process that has exited, and has no call left.
     pub fn forget_borrower(&mut self, process: ProcessId) {
         self.loans.ancestors.remove(&process);
+        for lender in self.loans.inspected.remove(&process).into_iter().flatten() {
+            self.lock_holders.forget_lender(lender);
+        }
     }
 }

@@ -130,7 +130,7 @@ impl Route {
             for volume in suspected {
                 writers.inspect(process, volume);
                 for lender in holders.unchecked_lenders(&guard, volume, last_lock) {
-                    writers.inspect_lender(lender, volume);
+                    writers.inspect_lender(process, lender, volume);
                 }
             }
             if !is_repeat || !writers.lock_holders.is_inspected_often(process) {
