@@ -26,6 +26,12 @@ The same loss remains if the lender was inspected for a write of its own (ZF2a),
 
 YL1 is open, and no fix has been tried. The flush at the heir's exit names the lost open file (`is_unaware_heir`), and could mark it as a loser. On a local disk that exit would end the lock too.
 
+## Init counted as an heir
+
+After the repair of XF1, `a_restart_fences_the_lock_holders_of_each_shard_and_nobody_else` failed every time on a machine where root may not read init's descriptors. A process whose descriptors cannot be seen counts as sharing every lock.
+So after any lost `flock`, an orphan's write through an inherited descriptor gave `EIO`. The cases had missed that, since they have an init of their own. Init no longer counts as an ancestor, though it still counts as an opener.
+Any other ancestor that the node cannot inspect still costs that `EIO`. An init that holds a lock, and lends a descriptor that it has not opened, is no longer covered.
+
 ## Tests
 
 Cases YL1 to YL3, ZF1, ZF2a and ZF2b. YL3 and ZF2b are `timed`.

@@ -177,10 +177,11 @@ impl AsFd for Processes {
     }
 }
 
-/// A process's ancestors, from its parent up to any that has just ended.
+/// A process's ancestors, from its parent up to any that has just ended. That leaves out init, which adopts
+/// orphans without lending them anything, and whose descriptors may be closed even to root.
 pub fn nearest_ancestors(process: ProcessId) -> Vec<ProcessId> {
     let pids = std::iter::successors(parent(process.pid), |&pid| parent(pid));
-    pids.take(ANCESTORS_MAX).map_while(owner_of_pid).collect()
+    pids.take(ANCESTORS_MAX).take_while(|&pid| pid != 1).map_while(owner_of_pid).collect()
 }
 
 /// Whether a process has ended, and another one is known to have its pid.
