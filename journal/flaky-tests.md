@@ -99,3 +99,12 @@ The case is now `timed`, and NC6 lacks an expected failure that `make test` runs
 `the_restore_of_one_volume_keeps_or_reports…` failed four times within six minutes, while other builds shared the disk, and in none of 28 runs afterwards. The restore had warned that moved files might be missing.
 A node sheds its trash every 5 s once less than a twentieth of its disk is free, and the warning is then right. With 9 GB free of 200 the test failed in four runs of six, and with 199 GB in none of six.
 We did not record the free space during the first failures. The test is unchanged, and the manual now asks for that room.
+
+## Three failures at 1f8c85d0, beside other builds
+
+None has been traced, and the tests are unchanged. The load average was about 80.
+
+- `users_are_served_at_their_primary…`: a new primary handed its volume on after 0.7 s, unasked. 8 GB were being copied on its disk, so it probably took that disk for slow.
+- `a_file_that_is_being_written_is_closed_to_others…`: a `getxattr` beside three loops of `fallocate` timed out with `EIO`.
+- `no_mail_in_an_mdbox_is_lost_when_the_primary_is_cut_off`, with an untrusted clock: node 3's Dovecot rebuilt an index after a delivery was cut short. Twelve seconds later node 1's rebuilt it again, and hung up on the final reader.
+  That may be Dovecot's own doing, but a stale read has not been ruled out (H9).
