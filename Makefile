@@ -53,6 +53,7 @@ tools:
 lint: tools rocksdb
 	scripts/licences
 	scripts/lint-scripts
+	scripts/known-issues --check
 	cargo fmt --all --check
 	cargo clippy $(ALL) --target-dir target/lint --all-targets -- -D warnings
 	RUSTDOCFLAGS="-D warnings" cargo doc $(ALL) --target-dir target/lint --no-deps --document-private-items
