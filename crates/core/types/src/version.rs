@@ -22,13 +22,15 @@ impl Version {
     pub const OLDEST_RUNNABLE: Self = Self::V2;
     /// The version of release 0.3.
     pub const V2: Self = Self(2);
-    /// The version of release 0.4. What it adds may be sent or stored only once the cluster is at it.
+    /// The version of release 0.4.
     pub const V3: Self = Self(3);
-    /// The version after that, under the same rule.
+    /// The version of release 0.5.
     pub const V4: Self = Self(4);
+    /// The version of the next release. What it adds may be sent or stored only once the cluster is at it.
+    pub const V5: Self = Self(5);
     /// The newest version that this build knows. `make next` builds a stand-in for the next release,
     /// which knows one more.
-    pub const NEWEST: Self = Self(Self::V4.0 + cfg!(feature = "next-version") as u8);
+    pub const NEWEST: Self = Self(Self::V5.0 + cfg!(feature = "next-version") as u8);
     /// The cluster versions at which this build can run.
     pub const SUPPORTED: RangeInclusive<Self> = Self::OLDEST_RUNNABLE..=Self::NEWEST;
     /// The versions whose encodings this build reads.
