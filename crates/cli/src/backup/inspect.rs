@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fmt::Write;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use emberfs_backup::{BackupId, Member, Pruned, Repository, Retention, Summary, Verified};
 use serde_json::{Value, json};
 
-use super::{Location, summary_json, time, unsaved, with_progress};
+use super::{Location, saved_path, summary_json, time, unsaved, with_progress};
 use crate::{print, show};
 
 const UNKNOWN_VOLUME: &str = "(unknown volume)";
@@ -17,9 +19,15 @@ const UNKNOWN_VOLUME: &str = "(unknown volume)";
 #[derive(Args)]
 pub struct Selection {
     /// Select only the volume that holds this path, and the volumes below it. The path starts at
-    /// the top of the file system, not at a mount point
+    /// the top of the file system, not at a mount point. In a mount, `.` is the working directory
     #[arg(default_value = "/")]
     path: OsString,
+}
+
+impl Selection {
+    fn path(&self) -> Result<PathBuf> {
+        saved_path::resolve(self.path.as_ref())
+    }
 }
 
 #[derive(Args)]
@@ -41,7 +49,7 @@ pub struct Prune {
 }
 
 pub fn list(repository: &Repository, selection: &Selection, json: bool) -> Result<()> {
-    let listed = repository.list(selection.path.as_encoded_bytes())?;
+    let listed = repository.list(selection.path()?.as_os_str().as_bytes())?;
     let backups = listed.iter().flatten();
     if json {
         print(&backups.map(listed_json).collect::<Value>().to_string());
@@ -83,7 +91,8 @@ pub fn verify(
     selection: &Selection,
     json: bool,
 ) -> Result<()> {
-    let path = selection.path.as_encoded_bytes();
+    let selected = selection.path()?;
+    let path = selected.as_os_str().as_bytes();
     let verified = with_progress("read", None, |progress| repository.verify(path, progress))?;
     let bad: Vec<_> = verified.iter().filter(|it| !it.bad_objects.is_empty()).collect();
     if json {
@@ -109,7 +118,7 @@ pub fn verify(
         print(&format!("{} of {} backups are good.", verified.len() - bad.len(), verified.len()));
     }
     let mut unsaved = repository.unsaved_volumes(path)?;
-    let unknown = unsaved::in_cluster(repository, location, selection.path.as_ref());
+    let unknown = unsaved::in_cluster(repository, location, &selected);
     let unknown = unknown.inspect_err(|error| {
         eprintln!("Warning: the cluster may have volumes that no backup names, and cannot be asked: {error:#}");
     });
@@ -139,6 +148,7 @@ pub fn verify(
 
 impl Prune {
     pub fn run(&self, repository: &Repository, location: &Location, json: bool) -> Result<()> {
+        let path = self.selection.path()?;
         let retention = match [self.keep_last, self.keep_daily, self.keep_monthly] {
             // A guess at the site's rules could remove backups that those keep.
             [None, None, None] => location.settings(None).map_or_else(
@@ -153,8 +163,7 @@ impl Prune {
                 Retention { last, daily, monthly }
             }
         };
-        let path = self.selection.path.as_encoded_bytes();
-        let volumes = repository.prune(path, retention, self.dry_run)?;
+        let volumes = repository.prune(path.as_os_str().as_bytes(), retention, self.dry_run)?;
         if json {
             print(&volumes.iter().map(|it| self.json(it)).collect::<Value>().to_string());
         }

@@ -4,6 +4,7 @@ mod inherit;
 mod inspect;
 mod restore;
 mod run;
+mod saved_path;
 mod unsaved;
 
 use std::path::{self, Path, PathBuf};
@@ -125,6 +126,12 @@ impl Location {
         let key_file =
             self.key_file.clone().map_or_else(|| settings().map(|it| it.key_file), Ok)?;
         if !url.contains("://") {
+            // It would be taken for a directory below the working one, on this machine's own disk.
+            let first = url.split('/').next().unwrap_or_default();
+            ensure!(
+                !url.trim().is_empty() && !first.contains(':') && !first.starts_with('~'),
+                "{url:?} is neither a directory nor s3://BUCKET/PREFIX"
+            );
             let dir: PathBuf = path::absolute(&url)?.components().collect();
             let is_inside = matches!(mounts::containing(&dir), Ok(Some(_)));
             ensure!(!is_inside, "{url} is in an emberfs mount, and would be lost with the cluster");

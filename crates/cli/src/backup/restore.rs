@@ -10,7 +10,7 @@ use emberfs_backup::{Error, MaybeMoved, Repository, RestoreOptions, RestorePlan,
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 
-use super::{summary_json, time, with_progress};
+use super::{saved_path, summary_json, time, with_progress};
 use crate::show::safe;
 use crate::times::parse_time;
 use crate::{print, show, status, volume};
@@ -18,7 +18,8 @@ use crate::{print, show, status, volume};
 #[derive(Args)]
 #[expect(clippy::struct_excessive_bools, reason = "they are independent options")]
 pub struct Restore {
-    /// The path to restore. It starts at the top of the file system, not at a mount point
+    /// The path to restore. It starts at the top of the file system, not at a mount point. In a
+    /// mount, `.` is the working directory
     path: PathBuf,
     /// Use the newest backups taken at or before this time: 2027-01-31T14:00:00Z, "2027-01-31
     /// 14:00" in local time, seconds since 1970, "2h ago", or a backup's id [default: the newest]
@@ -43,7 +44,8 @@ pub struct Restore {
 }
 
 impl Restore {
-    pub fn run(&self, repository: &Repository, json: bool) -> Result<()> {
+    pub fn run(mut self, repository: &Repository, json: bool) -> Result<()> {
+        self.path = saved_path::resolve(&self.path)?;
         let path = self.path.as_os_str().as_encoded_bytes();
         let plan = repository.plan_restore_into(path, self.at, &self.into)?;
         if plan.passes_over_later() {
@@ -58,6 +60,13 @@ impl Restore {
                  give --at {}",
                 backup.origin.path,
                 time(backup.id)
+            );
+        }
+        if plan.is_of_a_link() {
+            eprintln!(
+                "Warning: {} is a symbolic link, so only the link is restored. For the files, give the \
+                 path that it leads to.",
+                safe(&self.path)
             );
         }
         if plan.omits_erased() {

@@ -28,10 +28,10 @@ pub fn in_cluster(
     path: &Path,
 ) -> Result<Vec<String>> {
     let Some(cluster) = cluster_of(location) else { return Ok(Vec::new()) };
-    let (volumes, path) = (cluster.shown_volumes()?, Path::new("/").join(path));
+    let volumes = cluster.shown_volumes()?;
     let tops: BTreeSet<_> = volumes.iter().map(|it| cluster.path(&it.path)).collect();
     let (name, mut unsaved) = (cluster.config.name_in_backups(), Vec::new());
-    for volume in volumes.into_iter().filter(|it| Path::new(&it.path).starts_with(&path)) {
+    for volume in volumes.into_iter().filter(|it| Path::new(&it.path).starts_with(path)) {
         // An earlier cluster's backup may have just been restored into it.
         let newest = repository.newest_readable(&volume.path)?.map(|it| it.origin);
         if newest.is_none_or(|it| it.cluster == name && it.volume != volume.volume)

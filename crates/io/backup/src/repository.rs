@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::{self, Cipher, MasterKey, Secret};
 use crate::manifest::{BackupId, Manifest, Object, ObjectId, Summary};
+use crate::restore::Held;
 use crate::storage::{self, Storage};
 use crate::{Error, Result, catalog, parallel};
 
@@ -199,9 +200,18 @@ impl Repository {
         let own = self.volume(path).prefix;
         if volumes.iter().all(|(volume, _)| volume.prefix != own)
             && let Some(above) = self.volumes_above(path)?.pop()
-            && Self::has_held(&above, path)?
         {
-            volumes.push(above);
+            match Self::held_as(&above, path)? {
+                Some(Held::Contents) => volumes.push(above),
+                Some(Held::Link) if volumes.is_empty() => {
+                    return Err(Error::Refused(format!(
+                        "{} is a symbolic link, which may lead into another volume. Give the path that \
+                         it leads to",
+                        path.escape_ascii()
+                    )));
+                }
+                _ => {}
+            }
         }
         // A volume whose first backup has not ended has only a lock.
         if volumes.is_empty()

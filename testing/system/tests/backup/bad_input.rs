@@ -27,6 +27,11 @@ fn a_wrong_key_and_a_store_that_is_not_there_are_named() {
     repo.fails(&[&"restore", &"/", &"--into", &into], "the key does not open");
     repo.url += "-elsewhere";
     repo.fails(&[&"list"], "backup init");
+    for mistyped in ["", "s3:bucket/mail", "s3:/bucket", "host:/srv", "~/backups"] {
+        repo.url = mistyped.into();
+        let mut init = repo.command(&[&"init"]);
+        crate::expect_failure(init.current_dir(repo.dir.path()), "neither a directory nor s3://");
+    }
 
     let closed = Port::reserve().unwrap();
     repo.url = "s3://bucket".into();

@@ -1,11 +1,12 @@
 //! Which volumes a path selects.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::Path;
 use std::process::Command;
 
 use crate::tree::{assert_same, describe, paths};
-use crate::{Repo, builder, healthy, text};
+use crate::{Repo, builder, expect_failure, healthy, json_of, text};
 
 #[test]
 fn a_path_that_is_in_no_backup_does_not_stand_for_the_volume_above() {
@@ -31,6 +32,40 @@ fn a_path_that_is_in_no_backup_does_not_stand_for_the_volume_above() {
     };
     assert_eq!(volumes("prune", "/unsaved"), ["/unsaved/saved"]);
     assert_eq!(volumes("list", "/deleted"), ["/", "/"]);
+}
+
+#[test]
+fn no_spelling_of_a_path_prunes_another_volume() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (mount, one) = (cluster.mount(1), cluster.mount(1).join("one"));
+    cluster.emberfs(&[&"volume", &"create", &one, &mount.join("two")]).unwrap();
+    symlink("../two", one.join("moved")).unwrap();
+    for _ in 0..2 {
+        repo.ok(&[&"run", &"--recursive", &mount]);
+    }
+
+    let prune = |dir: &Path, path: &str| {
+        let mut command = repo.command(&[&"prune", &path, &"--keep-last=1", &"--json"]);
+        command.current_dir(dir);
+        command
+    };
+    let refusals = [
+        (&*one, "", "is empty"),
+        (&one, "..", "has `..`"),
+        (&one, "two", "could mean /two or /one/two"),
+        (&one, "/one/moved/", "symbolic link"),
+        (repo.dir.path(), ".", "not in an emberfs mount"),
+    ];
+    for (dir, path, cause) in refusals {
+        expect_failure(&mut prune(dir, path), cause);
+    }
+    assert_eq!(repo.ok(&[&"list"]).as_array().unwrap().len(), 6);
+    assert_eq!(json_of(&mut prune(&one, "."))[0]["path"], "/one");
+    assert_eq!(repo.ok(&[&"list"]).as_array().unwrap().len(), 5);
+
+    let restore =
+        repo.command(&[&"restore", &"/one/moved/", &"--into", &repo.path("out")]).output();
+    assert!(String::from_utf8_lossy(&restore.unwrap().stderr).contains("only the link"));
 }
 
 #[test]

@@ -271,7 +271,7 @@ impl Repository {
     /// Whether one of these backups has the path in its tree or in its trash.
     fn has_ever_held(volume: &VolumeStore<'_>, backups: &[BackupId], path: &[u8]) -> Result<bool> {
         let held = parallel::map(backups, |&id| {
-            if Self::has_held(&(volume.clone(), vec![id]), path)? {
+            if Self::held_as(&(volume.clone(), vec![id]), path)?.is_some() {
                 return Ok(true);
             }
             match volume.manifest(id).and_then(|it| has_in_trash(volume, it, path)) {
