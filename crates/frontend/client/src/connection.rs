@@ -335,7 +335,7 @@ impl Connection {
     #[cold]
     pub fn probe_lock_owner(&self, process: &Process) -> Option<()> {
         let _guards = (sys::BlockedSignals::for_upgrade(), sys::NoCancellation::new());
-        let names = [Probe::Directory, Probe::LockOwner { channel: self.channel }];
+        let names = [process.directory, Probe::LockOwner { channel: self.channel }];
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let file = process.mounts.open_probe(self.key.mount, &names, flags).ok()?;
         self.key.lock_owner().keep(file.as_fd())

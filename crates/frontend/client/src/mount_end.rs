@@ -6,7 +6,6 @@ use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use emberfs_shm::Probe;
 use rustix::fs::OFlags;
 
 use crate::mounts::MountId;
@@ -50,7 +49,7 @@ fn stop_if_ended(fd: RawFd) {
     let _guards = (sys::BlockedSignals::new(), sys::NoCancellation::new());
     let mount = MountId { index: INDEX.load(Relaxed), device: DEVICE.load(Relaxed) };
     let opened =
-        process.mounts.open_probe(mount, &[Probe::Directory], OFlags::PATH | OFlags::CLOEXEC);
+        process.mounts.open_probe(mount, &[process.directory], OFlags::PATH | OFlags::CLOEXEC);
     if opened.is_err_and(|errno| may_mean_end(errno.raw_os_error())) {
         process.fail_stop();
     }

@@ -12,6 +12,7 @@ use std::ptr;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8, AtomicU64};
 
+use emberfs_shm::Probe;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use rustix::process::{Pid, getpid};
 
@@ -22,12 +23,17 @@ use crate::mounts::Mounts;
 use crate::table::Table;
 use crate::turns::TurnHolder;
 
+/// Linux's `PID_MAX_LIMIT` is two to this power.
+const PID_BITS: u32 = 22;
+
 const EMPTY: u8 = 0;
 const FILLING: u8 = 1;
 const FULL: u8 = 2;
 
 pub struct Process {
     pub pid: Pid,
+    /// The name of this process's pseudo directory.
+    pub directory: Probe,
     pub mounts: Mounts,
     /// Zero until the process first reads its [surroundings](crate::surroundings).
     pub mount_generation: AtomicU64,
@@ -104,8 +110,12 @@ impl Process {
     fn new(pages: &'static Pages) -> Self {
         let (mounts, locked, has_threads, lends_memory, has_private_descriptors) =
             Default::default();
+        let pid = getpid();
+        // Processes in different containers can have the same pid.
+        let tag = emberfs_shm::now().0 << PID_BITS | u64::from(pid.as_raw_pid().cast_unsigned());
         Self {
-            pid: getpid(),
+            pid,
+            directory: Probe::Directory { tag },
             mounts,
             mount_generation: AtomicU64::new(0),
             turn: TurnHolder::default(),

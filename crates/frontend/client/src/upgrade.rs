@@ -236,7 +236,7 @@ pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Err
     match opened {
         Err(Raw::ACCESS) => {
             let flags = flags | OFlags::CREATE | OFlags::EXCL;
-            let real = process.mounts.open_probe(mount, &[Probe::Directory, probe], flags);
+            let real = process.mounts.open_probe(mount, &[process.directory, probe], flags);
             // The kernel may have been given an older size than it had.
             real.inspect(|real| _ = fstat(real))
         }
@@ -311,7 +311,7 @@ fn open_directory(lazy: &Lazy, flags: OFlags) -> Result<OwnedFd, Errno> {
             // A request through the mount waits for a daemon that is restarting.
             let _ = process.mounts.open_probe(
                 key.mount,
-                &[Probe::Directory],
+                &[process.directory],
                 OFlags::PATH | OFlags::CLOEXEC,
             );
             process.retry_now(key);

@@ -263,7 +263,7 @@ impl Server {
                     return None;
                 }
             }
-            Probe::Directory => return Some(Ok(pseudo_file(u64::from(process.pid) + 1))),
+            Probe::Directory { .. } => return Some(Ok(pseudo_file(u64::from(process.pid) + 1))),
             Probe::LockOwner { .. } => {}
         }
         Some(Err(Errno::ENOENT))

@@ -259,7 +259,7 @@ fn golden() {
         .text("limits", &format!("{limits:?}"))
         .bytes("probe", crate::Probe::Upgrade { file, open: crate::OpenId(2) }.name())
         .bytes("authentication probe", crate::Probe::Authenticate { channel: 5 }.name())
-        .bytes("directory probe", crate::Probe::Directory.name())
+        .bytes("directory probe", crate::Probe::Directory { tag: 0 }.name())
         .bytes("lock owner probe", crate::Probe::LockOwner { channel: 5 }.name())
         .text("lock probe", &format!("{:?}", (lock_probe.range(), lock_probe.open_id().0)))
         .text("tail", &format!("{:?}", [Tail::IDLE, Tail::CLOSED, Tail::REVOKED]))

@@ -47,7 +47,10 @@ pub enum Probe {
     Upgrade { file: FileId, open: OpenId },
     /// An empty directory in the top directory, in which any user may create the other probes. The
     /// kernel checks no permission on a file that it believes to be new.
-    Directory,
+    ///
+    /// Each process gets its own inode, whatever the `tag`. So each should use its own tag: with one
+    /// name for all, every lookup would invalidate the dentry that the others are waiting for.
+    Directory { tag: u64 },
     /// Created in [`Self::Directory`] and closed. The close tells the node the kernel's token for the
     /// process as an owner of `fcntl` locks. A close by a process that is ending releases those locks.
     /// Every close waits for the changes that the process has under way.
@@ -63,7 +66,7 @@ impl Probe {
         let (kind, first, second) = match self {
             Self::Authenticate { channel } => ("auth", channel.into(), 0),
             Self::Upgrade { file, open } => ("open", file.number(), open.0),
-            Self::Directory => ("temp", 0, 0),
+            Self::Directory { tag } => ("temp", tag, 0),
             Self::LockOwner { channel } => ("lock", channel.into(), 0),
         };
         let mut name = [0; _];
@@ -80,7 +83,7 @@ impl Probe {
         Some(match kind {
             b"auth" => Self::Authenticate { channel: first.try_into().ok()? },
             b"open" => Self::Upgrade { file: FileId::from_number(first), open: OpenId(second) },
-            b"temp" => Self::Directory,
+            b"temp" => Self::Directory { tag: first },
             b"lock" => Self::LockOwner { channel: first.try_into().ok()? },
             _ => return None,
         })
@@ -180,7 +183,7 @@ mod tests {
         for probe in [
             Probe::Authenticate { channel: u32::MAX },
             Probe::Upgrade { file: FileId::from_number(u64::MAX), open: OpenId(u64::MAX) },
-            Probe::Directory,
+            Probe::Directory { tag: u64::MAX },
             Probe::LockOwner { channel: 0 },
         ] {
             assert_eq!(Probe::from_name(&probe.name()), Some(probe));

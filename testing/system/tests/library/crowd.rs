@@ -1,5 +1,6 @@
 //! Thousands of processes that are mostly idle, as on a mail server.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::AsFd;
@@ -161,6 +162,26 @@ fn thousands_of_idle_processes_cost_little_and_reconnect_beside_mail() {
             assert_eq!(raw_contents(&cluster.mount(2).join(format!("volume/{number}"))), b"mail");
         }
         crowd.dismiss();
+    });
+}
+
+/// SX1. The kernel repeats the lookups of a name that has meanwhile led another process to a different inode.
+#[test]
+fn no_two_processes_open_their_exit_guards_under_the_same_name() {
+    const COUNT: usize = 8;
+    check_alone_with(LAZY, builder(), |cluster| {
+        let mount = cluster.mount(1);
+        let change = |number: usize| deliver(&mount.join(number.to_string()), b"mail").unwrap();
+        let crowd = Crowd::gather(COUNT, change, drop);
+        let directory_of_guard = |member: &Child| {
+            let descriptors = fs::read_dir(format!("/proc/{}/fd", member.0)).unwrap();
+            let paths = descriptors.filter_map(|it| fs::read_link(it.unwrap().path()).ok());
+            let guard = paths.into_iter().find(|it| it.to_string_lossy().contains(".emberfs-lock"));
+            guard.expect("the member has an exit guard").parent().unwrap().to_owned()
+        };
+        let directories: BTreeSet<_> = crowd.members.iter().map(directory_of_guard).collect();
+        crowd.dismiss();
+        assert_eq!(directories.len(), COUNT);
     });
 }
 

@@ -48,7 +48,7 @@ struct Liar {
 impl Liar {
     fn connect(scene: &Scene) -> Self {
         let liar = Self::connect_without_exit_guard(scene);
-        let guard = [Probe::Directory, Probe::LockOwner { channel: liar.channel }];
+        let guard = [Probe::Directory { tag: 0 }, Probe::LockOwner { channel: liar.channel }];
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL;
         let _ = rustix::fs::open(path_of(&scene.mount, &guard), flags, 0.into());
         liar
@@ -406,16 +406,19 @@ fn forged_requests_reach_nothing_that_the_kernel_would_deny() {
             let [own, forged] = [file, scene.secret].map(|file| Probe::Upgrade { file, open });
             let create = OFlags::CREATE | OFlags::EXCL;
             assert_eq!(upgrade(&[own], OFlags::RDWR), Some(Errno::ACCESS));
-            assert_eq!(upgrade(&[Probe::Directory, own], OFlags::RDWR | create), Some(Errno::PERM));
+            assert_eq!(
+                upgrade(&[Probe::Directory { tag: 0 }, own], OFlags::RDWR | create),
+                Some(Errno::PERM)
+            );
             assert_eq!(upgrade(&[forged], OFlags::RDONLY), Some(Errno::NOENT));
-            assert_eq!(upgrade(&[Probe::Directory, forged], create), Some(Errno::PERM));
+            assert_eq!(upgrade(&[Probe::Directory { tag: 0 }, forged], create), Some(Errno::PERM));
 
             // Another process's open file is of no use, even with its id.
             let (file, open) = roots_secret;
             assert_eq!(liar.ask(Request::File { file, open, call: read }, b""), Outcome::Unproven);
             let stolen = Probe::Upgrade { file, open };
             assert_eq!(upgrade(&[stolen], OFlags::RDONLY), Some(Errno::NOENT));
-            assert_eq!(upgrade(&[Probe::Directory, stolen], create), Some(Errno::PERM));
+            assert_eq!(upgrade(&[Probe::Directory { tag: 0 }, stolen], create), Some(Errno::PERM));
 
             let logged = Request::Logged {
                 file: scene.notice,

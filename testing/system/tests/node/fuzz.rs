@@ -135,7 +135,7 @@ impl Generator {
         let probes = [
             Probe::Authenticate { channel },
             Probe::Upgrade { file: FileId::from_number(self.inode()), open },
-            Probe::Directory,
+            Probe::Directory { tag: 0 },
             Probe::LockOwner { channel },
         ];
         if self.rng.random_ratio(1, 4) {
