@@ -4,6 +4,7 @@
 # make deb       the Debian packages emberfs and emberfs-lab, in target/debian
 # make planted   target/planted/emberfs, in which EMBERFS_PLANT=BUG switches a bug on
 # make next      target/next/debug, a stand-in for the next release, to test upgrades with
+# make last-release   .tools/release-0.5, built from the git history, to test upgrades with
 # make golden    write the golden bytes and the kept data directory of an unreleased protocol version
 #
 # scripts/quick builds without link-time optimization, and runs a selection of the tests on real clusters.
@@ -21,7 +22,7 @@ GUIDED := --config 'build.rustflags = ["-Cprofile-use=$(CURDIR)/packaging/emberf
 # Cargo would take the jobs of `test` for its own limit.
 unexport MAKEFLAGS MFLAGS
 
-.PHONY: run demo rocksdb build build-tests test tools lint deb planted next golden
+.PHONY: run demo rocksdb build build-tests test tools lint deb planted next last-release golden
 
 run: build
 	target/release/emberfs dev --dir $(DIR)
@@ -43,7 +44,7 @@ build-tests: rocksdb
 
 # The release build leaves most cores idle, so the lints and the tests are compiled beside it.
 test: tools rocksdb
-	$(MAKE) --jobs=3 --output-sync --assume-old=tools --assume-old=rocksdb lint build build-tests
+	$(MAKE) --jobs=4 --output-sync --assume-old=tools --assume-old=rocksdb lint build build-tests last-release
 	cargo test $(ALL) --doc
 	EMBERFS_BUILD=$(CURDIR)/target/release cargo nextest run $(ALL)
 
@@ -71,6 +72,9 @@ planted: build
 next: rocksdb
 	CARGO_BUILD_BUILD_DIR=target cargo build $(PROGRAMS) -p emberfs-system --target-dir target/next \
 		--features emberfs-system/next-version
+
+last-release: rocksdb
+	@scripts/build-last-release
 
 golden: rocksdb
 	scripts/quick

@@ -500,6 +500,11 @@ impl Config {
         ClusterId::qualify(&self.cluster, self.cluster_id)
     }
 
+    /// The version at which a node starts with an empty disk. Any later one could finalize its peers.
+    pub fn least_version(&self) -> Version {
+        self.first_version.unwrap_or(Version::OLDEST_RUNNABLE).max(Version::OLDEST_RUNNABLE)
+    }
+
     /// Whether release 0.2 founded the cluster, and it has yet to get an id. A cluster of `emberfs dev`
     /// has a random name instead.
     pub fn needs_migration(&self) -> bool {

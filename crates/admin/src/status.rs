@@ -38,7 +38,7 @@ pub struct Status {
     pub journal_fill: f64,
     /// Whether the map has stopped answering, or refuses writes.
     pub map_down: bool,
-    /// Whether the mount was made without a gate. Only a daemon of release 0.3 serves such a mount.
+    /// Always false. The format keeps it.
     #[serde(default)]
     pub lacks_gate: bool,
     /// Whether the mount has been detached, as by `umount -l`, while something keeps it in use.

@@ -1,23 +1,19 @@
 //! `emberfs accept-loss`: the only way in which a volume restarts empty or older than it was (R17),
 //! or a copy drops what may be the last sound version of some data (R18).
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use emberfs_admin::{self as admin, Request};
 use emberfs_replication::{Loss, WaitingFor};
-use emberfs_types::{MemberState, Position, Version};
+use emberfs_types::Position;
 
-use crate::cluster::Cluster;
-use crate::survey::Survey;
 use crate::volume_of::is_top;
 use crate::{links, list, print, status};
 
 const IMPORT: &str = "the copies that can be reached are damaged where this node has older data, \
     which may still be current. This node's copy catches up, and THAT DATA WILL BE LOST.";
-
-const UNFENCED: &str = "nothing has been changed. A program could write on past a lost write";
 
 #[derive(Args)]
 pub struct Arguments {
@@ -60,9 +56,6 @@ pub fn run(Arguments { path, all, yes }: &Arguments) -> Result<()> {
         !losses.is_empty() || !withholding.is_empty(),
         "no loss is waiting to be accepted; see `emberfs status`"
     );
-    if *yes && !losses.is_empty() && node.protocol.in_use < Version::V4 {
-        expect_fences(path)?;
-    }
     for volume in withholding {
         print(&format!("volume {}: {IMPORT}", node.path_of(volume)));
         if *yes {
@@ -77,29 +70,6 @@ pub fn run(Arguments { path, all, yes }: &Arguments) -> Result<()> {
     }
     ensure!(*yes, "nothing has been changed; to accept this loss, add --yes");
     print("The loss is accepted. Follow the recovery with `emberfs status`.");
-    Ok(())
-}
-
-/// Fails unless every node is known to fence the descriptors that are older than an accepted loss (R6).
-fn expect_fences(path: &Path) -> Result<()> {
-    let cluster = Cluster::behind(path)?;
-    let mut members = cluster.members()?;
-    members.retain(|it| it.state != MemberState::Forgotten);
-    let survey = Survey::take(&cluster.config, &members)?;
-    let version = survey.answers().map(|(_, it)| it.protocol.in_use).max();
-    let is_upgraded =
-        |&node: &_| matches!(survey.of(node), Some(Ok(it)) if it.protocol.newest >= Version::V4);
-    let others: Vec<_> = members.iter().map(|it| it.node).filter(|it| !is_upgraded(it)).collect();
-    ensure!(
-        version >= Some(Version::V4) || others.is_empty(),
-        "{UNFENCED}, since these nodes are down or run an earlier release: {}. Start or upgrade them, or \
-         run `emberfs finalize` with --without",
-        list(others)
-    );
-    ensure!(
-        version >= Some(Version::V3),
-        "{UNFENCED}, since the cluster is at protocol version 2. Run `emberfs finalize` first"
-    );
     Ok(())
 }
 

@@ -11,10 +11,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use emberfs_admin::summary::Summary;
 use emberfs_admin::{self as admin, Request};
 use emberfs_placement::{COPIES, Fleet};
-use emberfs_types::{Member, MemberState, NodeId, Placement, Version};
+use emberfs_types::{Member, MemberState, NodeId, Placement};
 use serde::Serialize;
 
 use crate::cluster::{Cluster, store_member};
@@ -221,15 +220,10 @@ impl Subject {
 /// Fails if no primary will say that of some volume.
 fn follow_late_copies(cluster: &Cluster, node: NodeId, state: MemberState) -> Result<()> {
     let (mut reported, mut unheard) = (None, BTreeMap::new());
-    // A primary of release 0.4 does not say where its new copies are.
-    let may_be_source = |it: &Summary| {
-        it.replica_nodes.contains(&node)
-            || (it.protocol.newest < Version::V4 && it.rebuilds.copies > 0)
-    };
     loop {
         // A primary knows of a new copy before the map does, so it is asked first.
         let survey = Survey::take(&cluster.config, &cluster.members()?)?;
-        let source = survey.answers().find(|it| may_be_source(it.1)).map(|it| it.0);
+        let source = survey.answers().find(|it| it.1.replica_nodes.contains(&node)).map(|it| it.0);
         let held = held_by(cluster, node)?;
         let earlier = std::mem::take(&mut unheard);
         if !held.is_empty() {

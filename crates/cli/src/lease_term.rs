@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use emberfs_types::{LeaseTerm, LeaseTermChange, Member, Version};
+use emberfs_types::{LeaseTerm, LeaseTermChange, Member};
 
 use crate::cluster::{Cluster, with_retries};
 use crate::print;
 use crate::status::or_only_mount;
-use crate::survey::Survey;
 
 #[derive(Args)]
 pub struct LeaseTermCommand {
@@ -48,10 +47,6 @@ impl LeaseTermCommand {
 }
 
 fn store(cluster: &Cluster, term: LeaseTerm) -> Result<()> {
-    ensure!(
-        Survey::take(&cluster.config, &cluster.members()?)?.has_reached(Version::V3),
-        "this needs protocol version 3; run `emberfs finalize` first"
-    );
     // The last change may be in the entry of a node that has been forgotten.
     let members = with_retries(|| cluster.map.members())?;
     let last = members.iter().filter_map(|it| it.lease_term).max();

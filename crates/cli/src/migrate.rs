@@ -1,6 +1,7 @@
-//! `emberfs migrate`, which takes a stopped cluster that release 0.2 founded to this release.
+//! `emberfs migrate`, which takes a stopped cluster of a version that this release does not run to one that it does.
 //!
-//! The first step runs on the administrator's machine. It draws a seal key, from which the cluster's
+//! If the cluster has an id, only the version in each node's directories is raised. One that release 0.2 founded
+//! takes two steps. The first runs on the administrator's machine. It draws a seal key, from which the cluster's
 //! id follows, and a nonce for each volume. It keeps those in one file, and rewrites the map. The
 //! second step runs on each server, and applies that file to the node's configuration and directories.
 //!
@@ -33,14 +34,14 @@ const DRAFT: &str = "migration.json.new";
 
 #[derive(Args)]
 pub struct Migrate {
-    /// The first step: the directory that `emberfs init` made
-    #[arg(long, required_unless_present = "apply", conflicts_with_all = ["apply", "config"])]
+    /// For a cluster without an id, the first step: the directory that `emberfs init` made
+    #[arg(long, conflicts_with_all = ["apply", "config"])]
     dir: Option<PathBuf>,
     /// The second step, on each server: the migration.json that the first step wrote
     #[arg(long, value_name = "FILE")]
     apply: Option<PathBuf>,
     /// The node's configuration [default: /etc/emberfs/config.toml]
-    #[arg(long, value_name = "FILE", requires = "apply")]
+    #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
 }
 
@@ -59,15 +60,16 @@ struct Migration {
 
 impl Migration {
     fn read(file: &Path) -> Result<Self> {
-        let migration: Self = serde_json::from_str(&files::read(file)?).with_context(|| {
+        let mut migration: Self = serde_json::from_str(&files::read(file)?).with_context(|| {
             format!("{} is not the {FILE} that `emberfs migrate --dir` wrote", file.display())
         })?;
         ensure!(
-            Version::SUPPORTED.contains(&migration.version),
+            Version::READABLE.contains(&migration.version),
             "{} needs protocol version {}; install the release that wrote it",
             file.display(),
             migration.version
         );
+        migration.version = migration.version.max(Version::OLDEST_RUNNABLE);
         Ok(migration)
     }
 
@@ -88,9 +90,23 @@ impl Migrate {
         let config = self.config.or_else(packaged_config);
         let config =
             config.context("this server has no /etc/emberfs/config.toml; give --config")?;
-        let migration = Migration::read(&self.apply.expect("it is required without --dir"))?;
-        migrate_node(&migration, &config)
+        match &self.apply {
+            Some(file) => migrate_node(&Migration::read(file)?, &config),
+            None => raise_version(&Config::load(&config)?),
+        }
     }
+}
+
+fn raise_version(config: &Config) -> Result<()> {
+    let (node, version) = (config.node, Version::OLDEST_RUNNABLE);
+    print(&if emberfs_daemon::raise_version(config)? {
+        format!("Node {node} is migrated to protocol version {version}. Start it.")
+    } else {
+        format!(
+            "Node {node} has no directory from before protocol version {version}, and needs no migration."
+        )
+    });
+    Ok(())
 }
 
 fn migrate_map(dir: &Path) -> Result<()> {
@@ -99,7 +115,10 @@ fn migrate_map(dir: &Path) -> Result<()> {
     let mut migration = match [&file, &draft].into_iter().find(|it| it.exists()) {
         Some(begun) => Migration::read(begun)?,
         None if spec.cluster_id.is_some() => {
-            print(&format!("The cluster {} has an id, and needs no migration.", spec.cluster));
+            print(&format!(
+                "The cluster {} has an id, so its map needs no migration. If a node asks for one, run `emberfs migrate` on its server.",
+                spec.cluster
+            ));
             return Ok(());
         }
         None => Migration {

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use emberfs_admin::summary::Summary;
 use emberfs_admin::{self as admin, Request};
-use emberfs_types::{Member, MemberState, NodeId, Placement, Version};
+use emberfs_types::{Member, MemberState, NodeId, Placement};
 
 use crate::cluster::{Cluster, store_member, with_retries};
 use crate::status::or_only_mount;
@@ -276,12 +276,6 @@ impl GiveUp {
         let (members, volumes) = (cluster.members()?, cluster.volumes()?);
         let lost = self.scope.choose(&members)?;
         let survey = Survey::take(&cluster.config, &members)?;
-        // A node of release 0.3 would not withdraw the statement when it returns.
-        ensure!(
-            survey.has_reached(Version::V3),
-            "this needs protocol version 3; run `emberfs finalize` first, or give up nodes {}",
-            list(&lost).replace(' ', "")
-        );
         for (observer, summary) in survey.answers() {
             ensure!(!lost.contains(&observer), "node {observer} is alive: it answers. {ADVICE}");
             if let Some(node) = summary.hears.intersection(&lost).next() {
@@ -333,9 +327,8 @@ impl GiveUp {
 /// with such a copy, and a later recovery would not wait for it.
 fn await_bars(cluster: &Cluster, peers: &[Member], lost: &BTreeSet<NodeId>) -> Result<()> {
     let deadline = Instant::now() + Duration::from_secs(10);
-    // Release 0.4 refuses nobody.
     let has_heard = |it: &Summary| {
-        it.barred.as_ref().is_none_or(|barred| lost.iter().all(|node| barred.contains(node)))
+        it.barred.as_ref().is_some_and(|barred| lost.iter().all(|node| barred.contains(node)))
     };
     loop {
         let outcome = expect_of_all(peers, &Survey::take(&cluster.config, peers)?, has_heard);

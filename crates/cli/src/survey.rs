@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use emberfs_admin::summary::Summary;
 use emberfs_admin::{Config, load_tls};
 use emberfs_net::Querier;
-use emberfs_types::{ClusterId, Member, MemberState, NodeId, Version, VolumeId, VolumeSpace};
+use emberfs_types::{ClusterId, Member, MemberState, NodeId, VolumeId, VolumeSpace};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::keys::Issuer;
@@ -97,11 +97,6 @@ impl Survey {
     /// The silent nodes that were not merely late. They are down or revoked, or another has their address.
     pub fn refused(&self) -> impl Iterator<Item = NodeId> {
         self.silent().filter(|node| self.0[node].as_ref().is_err_and(|why| *why != late()))
-    }
-
-    /// Whether some node has seen the cluster reach this version.
-    pub fn has_reached(&self, version: Version) -> bool {
-        self.answers().any(|(_, summary)| summary.protocol.in_use >= version)
     }
 
     /// The volumes that some node serves, with that node and the volume's usage.

@@ -18,15 +18,14 @@ use clap::Args;
 use emberfs_admin::mounts;
 use emberfs_backup::{is_left_by_restore, is_unspent_marker};
 use emberfs_types::{
-    AdminOp, Errno, FileId, InodeId, Kind, Removal, Reply, Trash, TrashOp, Version, VolumeId,
-    erasure_tag,
+    AdminOp, Errno, FileId, InodeId, Kind, Removal, Reply, Trash, TrashOp, VolumeId, erasure_tag,
 };
 use serde_json::json;
 
 use crate::cluster::Cluster;
 use crate::show::safe;
 use crate::times::parse_since;
-use crate::{print, show, status};
+use crate::{print, show};
 use filed::{InFolders, folder_of, is_for_deliveries};
 use long_paths::{BYTES_MAX, DEPTH_MAX, is_too_long, reach, symlink_metadata};
 
@@ -403,11 +402,9 @@ impl Undelete {
         let (cluster, volume) = (&self.cluster, self.volume);
         let inside = Path::new("/").join(path.strip_prefix(&cluster.config.mount)?);
         let op = TrashOp::FindErasure(erasure_tag(inside.as_os_str().as_bytes()));
-        // An erased directory has been freed, so any other had another path then. But release 0.4 has
-        // spared files without recording their names.
+        // An erased directory has been freed, so any other had another path then.
         let is_at_erased_path = erased::ask(cluster, volume, op)? >= Some(removal.time)
             && (removal.kind != Kind::Directory
-                || status::ask(&cluster.config.mount)?.protocol.in_use < Version::V4
                 || erased::is_freed(cluster, volume, removal.inode)?);
         Ok(is_at_erased_path || erased::is_name_erased(cluster, volume, removal)?)
     }

@@ -125,6 +125,6 @@ fn stand_ins(config: &Config) -> PathBuf {
 /// The cluster version of a daemon that stores no data, and so need not record a new version. It learns
 /// that from its peers if the disk does not say.
 pub fn cluster_version(config: &Config) -> ClusterVersion {
-    let known = identity::stored_version(config).ok().or(config.first_version);
-    ClusterVersion::new(known.unwrap_or(Version::OLDEST_RUNNABLE), Version::SUPPORTED, |_| Ok(()))
+    let known = identity::stored_version(config).unwrap_or_else(|_| config.least_version());
+    ClusterVersion::new(known, Version::SUPPORTED, |_| Ok(()))
 }

@@ -157,7 +157,7 @@ fn open(
     };
     let (mailboxes, inboxes) = Mailboxes::new(config.engine_threads())?;
 
-    let recovery_table = MappedRecoveryTable::open(&config.runtime_dir(), version.get())
+    let recovery_table = MappedRecoveryTable::open(&config.runtime_dir())
         .map_err(|error| Error::Log("recovery table", error))?;
     let engine_cache = config.cache_bytes() / ENGINE_CACHE_SHARE;
     let node_state = NodeState::new(engine_cache, &recovery_table).resuming(kept);
@@ -181,7 +181,7 @@ fn open(
     let mut memory = emberfs_map::KnownEntries::open(held, twin::members_file(config));
     memory.lacks_journal = absence.is_some();
     let server = absence.is_none().then(|| twin::server_id(config)).transpose()?;
-    memory.tenancy = twin::tenancy(config, server, &recovery, &version, tls.as_ref()).into();
+    memory.tenancy = twin::tenancy(config, server, &recovery, tls.as_ref()).into();
     let wake = mailboxes.map_waker();
     let map = emberfs_map::Service::start(config.open_map()?, config.node, memory, wake)?;
     let shelves =

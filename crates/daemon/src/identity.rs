@@ -157,8 +157,7 @@ fn identify_one(dir: &Path, config: &Config) -> Result<(), Error> {
         if stored.is_some() {
             warn!("{} is missing or damaged; restoring it from its spare", path.display());
         }
-        // Any later version than the cluster's first could finalize the peers.
-        let version = stored.or(config.first_version).unwrap_or(Version::OLDEST_RUNNABLE);
+        let version = stored.unwrap_or_else(|| config.least_version());
         let supported = ClusterVersion::default().check(version);
         supported.map_err(|error| Error::UnknownVersion { dir: dir.into(), error })?;
         dirs::replace_durably(&path, &identity(config, version))?;
@@ -183,7 +182,9 @@ fn identified(dir: &Path, config: &Config) -> Result<Option<Version>, Error> {
             Ok(None) | Err(Error::Unidentified(_) | Error::File(..) | Error::Foreign { .. }),
             Ok(Some(spare)),
         ) => Ok(Some(spare)),
-        (Err(error), _) | (Ok(None), Err(error)) => Err(error),
+        (Err(Error::Unidentified(_)), Err(error @ Error::Retired { .. }))
+        | (Err(error), _)
+        | (Ok(None), Err(error)) => Err(error),
         // The data may be an earlier cluster's.
         (Ok(None), Ok(None)) if config.cluster_id.is_some() && is_used()? => {
             Err(Error::Unidentified(dir.join(IDENTITY)))
@@ -212,8 +213,9 @@ fn read_identity(dir: &Path, name: &str, config: &Config) -> Result<Option<Versi
     }
     // The cluster has been at its first version or later, even if this node has not heard of that.
     match version.max(config.first_version.unwrap_or(version).min(Version::OLDEST_RUNNABLE)) {
-        version if version < Version::OLDEST_RUNNABLE => Err(Error::Unmigrated(dir.into())),
-        version => Ok(Some(version)),
+        version if version >= Version::OLDEST_RUNNABLE => Ok(Some(version)),
+        _ if config.needs_migration() => Err(Error::Unmigrated(dir.into())),
+        version => Err(Error::Retired { dir: dir.into(), version }),
     }
 }
 
@@ -236,6 +238,24 @@ pub fn migrate(config: &Config) -> Result<(), Error> {
         dirs::replace_durably(&dir.join(IDENTITY), &text)?;
     }
     Ok(())
+}
+
+/// Raises the directories of a retired version to the oldest that this build runs. Returns whether there were any.
+/// Nothing else in them changes, since every later version only adds to the encodings.
+pub fn raise_retired(config: &Config) -> Result<bool, Error> {
+    let mut retired = Vec::new();
+    for dir in disks(config) {
+        match identified(dir, config) {
+            Err(Error::Retired { .. }) => retired.push(dir),
+            other => _ = other?,
+        }
+    }
+    let text = identity(config, Version::OLDEST_RUNNABLE);
+    for dir in &retired {
+        dirs::replace_durably(&dir.join(SPARE_IDENTITY), &text)?;
+        dirs::replace_durably(&dir.join(IDENTITY), &text)?;
+    }
+    Ok(!retired.is_empty())
 }
 
 #[cfg(test)]
@@ -273,11 +293,32 @@ pub mod tests {
     }
 
     #[test]
-    fn a_new_node_does_not_start_at_a_later_version_than_its_cluster_was_founded_with() {
+    fn a_new_node_starts_at_the_oldest_version_that_its_cluster_can_be_at() {
         let dir = tempfile::tempdir().unwrap();
-        let too_old = Config { first_version: Some(Version(0)), ..config(dir.path(), Some(1)) };
-        assert!(matches!(start(&too_old), Err(Error::UnknownVersion { .. })));
-        assert_eq!(start(&config(dir.path(), None)).unwrap().get(), Version::OLDEST_RUNNABLE);
+        let founded_at =
+            |it| Config { first_version: Some(Version(it)), ..config(dir.path(), Some(1)) };
+        assert!(matches!(start(&founded_at(99)), Err(Error::UnknownVersion { .. })));
+        assert_eq!(start(&founded_at(2)).unwrap().get(), Version::OLDEST_RUNNABLE);
+    }
+
+    #[test]
+    fn a_directory_of_a_retired_version_is_refused_until_it_is_raised() {
+        for names in [&[IDENTITY][..], &[SPARE_IDENTITY], &[IDENTITY, SPARE_IDENTITY]] {
+            let dir = tempfile::tempdir().unwrap();
+            let [own, namesake] = [1, 2].map(|id| config(dir.path(), Some(id)));
+            assert!(!raise_retired(&own).unwrap());
+            assert!(!dir.path().join(IDENTITY).exists(), "a disk may only be unmounted");
+            for name in names {
+                fs::write(dir.path().join(name), identity(&own, Version(3))).unwrap();
+            }
+            assert!(matches!(start(&own), Err(Error::Retired { .. })));
+            assert!(matches!(raise_retired(&namesake), Err(Error::Foreign { .. })));
+            assert!(raise_retired(&own).unwrap());
+            assert_eq!(start(&own).unwrap().get(), Version::OLDEST_RUNNABLE);
+            start(&own).unwrap().raise(Version::NEWEST).unwrap();
+            assert!(!raise_retired(&own).unwrap());
+            assert_eq!(start(&own).unwrap().get(), Version::NEWEST);
+        }
     }
 
     #[test]
@@ -331,7 +372,7 @@ pub mod tests {
         let old = config(dir.path(), None);
         fs::write(dir.path().join(IDENTITY), identity(&old, Version(1))).unwrap();
         assert!(matches!(start(&old), Err(Error::Unmigrated(_))));
-        let first_version = Some(Version::V3);
+        let first_version = Some(Version::NEWEST);
         let [new, namesake] = [1, 2].map(|id| Config {
             first_version,
             migrated: true,
@@ -343,7 +384,7 @@ pub mod tests {
 
         migrate(&new).unwrap();
         assert!(is_migrated(&new).unwrap());
-        assert_eq!(start(&new).unwrap().get(), Version::V3);
+        assert_eq!(start(&new).unwrap().get(), Version::NEWEST);
         assert!(matches!(start(&old), Err(Error::Foreign { .. })));
         assert!(matches!(start(&namesake), Err(Error::Foreign { .. })));
         assert!(matches!(is_migrated(&namesake), Err(Error::Foreign { .. })));
@@ -351,7 +392,7 @@ pub mod tests {
 
     #[test]
     fn a_first_version_that_was_added_by_hand_does_not_stand_in_for_an_id() {
-        let with = |id| Config { first_version: Some(Version::V2), ..config("data".as_ref(), id) };
+        let with = |id| Config { first_version: Some(Version::V4), ..config("data".as_ref(), id) };
         assert!(matches!(expect_id(&with(None)), Err(Error::Unmigrated(_))));
         expect_id(&with(Some(1))).unwrap();
     }
@@ -369,14 +410,14 @@ pub mod tests {
     fn a_node_whose_identity_is_deleted_or_damaged_starts_and_knows_the_cluster_version() {
         let dir = tempfile::tempdir().unwrap();
         let (config, path) = (config(dir.path(), None), dir.path().join(IDENTITY));
-        start(&config).unwrap().raise(Version::V3).unwrap();
+        start(&config).unwrap().raise(Version::NEWEST).unwrap();
         let sound = fs::read(&path).unwrap();
 
         fs::remove_file(&path).unwrap();
-        assert_eq!(start(&config).unwrap().get(), Version::V3);
+        assert_eq!(start(&config).unwrap().get(), Version::NEWEST);
         fs::write(&path, b"ve\x8dsion = 2").unwrap();
         assert!(check_identities(&config).is_err());
-        assert_eq!(start(&config).unwrap().get(), Version::V3);
+        assert_eq!(start(&config).unwrap().get(), Version::NEWEST);
         assert_eq!(fs::read(&path).unwrap(), sound);
     }
 }

@@ -53,7 +53,7 @@ pub use dirs::remove_runtime;
 pub use disk_presence::Disks;
 pub use error::Error;
 pub use identity::{check_identities, expect_id};
-pub use migration::MigratingDirs;
+pub use migration::{MigratingDirs, raise_version};
 
 /// Runs a node until SIGINT or SIGTERM.
 ///

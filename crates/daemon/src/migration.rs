@@ -49,6 +49,14 @@ impl MigratingDirs {
     }
 }
 
+/// Takes a stopped node of a cluster that has an id to the oldest version that this release runs. Returns
+/// whether it was at an earlier one.
+pub fn raise_version(config: &Config) -> Result<bool, Error> {
+    identity::expect_id(config)?;
+    let _claims = [dirs::claim_runtime(config)?, dirs::lock_data(config)?];
+    identity::raise_retired(config)
+}
+
 /// Gives the copies from before a migration the nonces that it has drawn.
 pub fn add_nonces(config: &Config, recovery: &mut emberfs_journal::Recovery) {
     let path = nonces_file(config);

@@ -12,8 +12,8 @@ use std::{fs, thread};
 use emberfs_admin::Config;
 use emberfs_journal::Recovery;
 use emberfs_map::{KnownEntries, Location, Tenancy};
-use emberfs_net::{ClusterVersion, Querier, Tls};
-use emberfs_types::{ServerId, Version};
+use emberfs_net::{Querier, Tls};
+use emberfs_types::ServerId;
 use siphasher::sip::SipHasher13;
 use tracing::warn;
 
@@ -66,20 +66,17 @@ pub fn tenancy(
     config: &Config,
     server: Option<ServerId>,
     recovery: &Recovery,
-    version: &ClusterVersion,
     tls: Option<&Tls>,
 ) -> Option<Tenancy> {
     let server = server?;
     let has_caught_up = recovery.copies.values().any(|copy| copy.caught_up.is_some());
-    let (version, mut tls) = (version.clone(), tls.cloned());
+    let mut tls = tls.cloned();
     let revokes = move |list: &[u8]| {
         tls.as_mut().is_some_and(|tls| {
             tls.offer_revocations(list);
             tls.status().is_revoked
         })
     };
-    matches!(config.map, Location::Etcd(_)).then(|| {
-        Tenancy::new(server, has_caught_up, move || version.get() >= Version::V4)
-            .unless_revoked(revokes)
-    })
+    matches!(config.map, Location::Etcd(_))
+        .then(|| Tenancy::new(server, has_caught_up).unless_revoked(revokes))
 }

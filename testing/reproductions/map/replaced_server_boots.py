@@ -5,7 +5,6 @@ plaintext: the cluster has no TLS, and the new server is enrolled at a new addre
 renew:     it is enrolled at a new address with `--renew`, which leaves the old certificate valid.
 copied:    it gets the old one's files and address, as by a host name.
 hidden:    as `copied`, but the old server cannot reach the new one as it boots, nor node 3. Node 1 hears only the old one.
-unfinalized: as `hidden`, at version 3.
 resumed:   as `hidden`, but the old server was only paused, and reaches only node 1 when it resumes.
 
 Right: `enroll` refuses, or the old server does not start. Otherwise each can complete a quorum in a partition.
@@ -58,17 +57,15 @@ def boot_hidden(f):
         until("the old server to complete a quorum", lambda: rig.serves(f"{f.mount(1)}/v"))
     is_kept, said = split(f)
     is_alone &= "another server runs this node" in f.log(2) + f.log(4)
-    return is_kept and (is_alone or VARIANT == "unfinalized"), said
+    return is_kept and is_alone, said
 
 
 def case():
     f = Fleet(3, settings='polling = "never"\n' + "plaintext = true\n" * (VARIANT == "plaintext"), start=False)
-    if VARIANT == "unfinalized":
-        must("sed -i 's/^first_version = .*/first_version = 3/' cluster/cluster.toml cluster/node/*/config.toml")
     f.start(*f.nodes)
     until("a healthy cluster", f.is_well)
     until("the list of nodes", lambda: b"10.9.0.2" in (rig.contents("data2/nodes.json") or b""))
-    if VARIANT in ("hidden", "unfinalized", "resumed"):
+    if VARIANT in ("hidden", "resumed"):
         f.volume("v", primary=1, replicas="2,3")
     if VARIANT == "resumed":
         send(f.pids(2), signal.SIGSTOP)
@@ -91,7 +88,7 @@ def case():
     f.config(4).write_text(f'runtime_dir = "/dev/shm/machine4"\n{text}')
     f.start(4)
     until("the replacement", lambda: f.is_mounted(4) and f.is_well())
-    if VARIANT in ("hidden", "unfinalized"):
+    if VARIANT == "hidden":
         return boot_hidden(f)
     if VARIANT == "resumed":
         return split(f)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A process on a node without a copy appends A, and then B while node 3 is down. Nodes 1 and 2 lose their disks, and the
 operator accepts the loss of B. Right: the process is told, so its append of C fails, and is not made.
-Variant `library`: it has the library. Variant `unfinalized`: the cluster is at version 2, and is finalized only if `accept-loss` asks for that.
+Variant `library`: it has the library.
 Control: the disks are kept, and the file holds ABC."""
 
 import os
@@ -11,17 +11,8 @@ import rig
 from fleet import Fleet
 
 
-def accept(f):
-    code, said = rig.run(f"emberfs accept-loss --yes {f.mount(3)}/v")
-    if "Run `emberfs finalize` first" in said:
-        rig.must(f"emberfs finalize {f.mount(3)}")
-    return code == 0
-
-
 def case():
     f = Fleet(4, start=False)
-    if rig.VARIANT == "unfinalized":
-        rig.must("sed -i 's/^first_version = .*/first_version = 2/' cluster/cluster.toml cluster/node/*/config.toml")
     f.start(*f.nodes)
     rig.until("a healthy cluster", f.is_well)
     f.volume("v")
@@ -39,7 +30,7 @@ def case():
         rig.must("rm -r data1 data2")
     f.start(1, 2, 3)
     if not rig.CONTROL:
-        rig.until("a loss", lambda: accept(f))
+        rig.until("a loss", lambda: rig.run(f"emberfs accept-loss --yes {f.mount(3)}/v")[0] == 0)
     rig.until("the volume", lambda: rig.serves(f"{f.mount(4)}/v"))
     answer, found = append(b"C"), rig.contents(f"{f.mount(4)}/v/box")
     return found == (b"A" if rig.failed(answer) else b"ABC"), f"the append and fsync gave {answer}, and the file holds {found}"

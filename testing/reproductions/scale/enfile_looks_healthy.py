@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """One ordinary user fills the node's table of open files. The mail user then gets ENFILE, and nothing tells the operator.
 
-The cluster is unfinalized, so the table has its small size.
 Right: the mail user can open 2,000 files, and the node's log tells of the other's refusals.
-Control: the first user opens 7,000 files, not 70,000.
+Control: the first user opens 28,000 files, not 280,000.
 """
 
 import re
@@ -19,11 +18,11 @@ def opener(uid, path, count):
 
 
 def case():
-    cluster = rig.Dev("--unfinalized")
+    cluster = rig.Dev()
     cluster.volume("v")
     path = cluster.mount(1) + "/v/public"
     rig.save(path, b"")
-    hoarders = [opener(1000, path, 700 if rig.CONTROL else 7000) for _ in range(10)]
+    hoarders = [opener(1000, path, 700 if rig.CONTROL else 7000) for _ in range(40)]
     rig.need("waiting" not in [it.answer(120) for it in hoarders], "the opens did not end")
     mail = opener(5000, path, 2000)
     is_refused, is_healthy = mail.answer() == "ENFILE", cluster.is_healthy(1)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Once the recovery table has been full, every later reload fences all older processes again.
 
-Six processes hold locks, and their daemon crashes. Five have all the files open that the node allows, and write to each.
-The sixth then gets its `EIO`. The node is reloaded, and they all exit. It is reloaded three more times, and then restarted.
+Some processes hold locks, and their daemon crashes. Twenty have all the files open that the node allows, and write to each.
+Another then gets its `EIO`. The node is reloaded, and they all exit. It is reloaded three more times, and then restarted.
 After each of those a bystander, which never had a lock or an open file, makes a directory, and `sync -f` is run.
 Right: neither fails after a reload that follows the end of the overflow, which lasts into the second daemon. In the control only one write is tried.
 """
@@ -24,11 +24,11 @@ def write_all(count):
 
 
 def case():
-    cluster = rig.Dev("--unfinalized")  # The table is then a quarter of its full size.
+    cluster = rig.Dev()
     cluster.allow_reloads(1)
     cluster.volume("v")
     here = cluster.mount(1) + "/v"
-    bystander, other, *hogs = (rig.Process() for _ in range(7))
+    bystander, other, *hogs = (rig.Process() for _ in range(22))
     for process in other, *hogs:
         process.must(f"fcntl.lockf(file := os.open('{here}/file', os.O_RDWR | os.O_CREAT), fcntl.LOCK_SH)")
     answers = [hog.ask(f"exec({HOG!r}, globals()), open_all('{here}/file')", 60) for hog in hogs]

@@ -2,7 +2,7 @@
 """No fault. On node 2 a server with 10,000 descriptors has opened a log in one volume, and its helper starts 100 short jobs a second for 6 s.
 Each job has only a few descriptors, and appends one byte to that log. An unrelated process holds a flock in another volume.
 Meanwhile a bystander makes files of its own. Right: no write fails, and the median takes under 0.25 s.
-Control: nobody holds a flock. Variant `old`: the cluster is not finalized, and its clocks are not trusted."""
+Control: nobody holds a flock."""
 
 import subprocess
 import sys
@@ -34,7 +34,7 @@ for _ in range(600):
 
 
 def case():
-    cluster = rig.Dev("--unfinalized --clock-runs-through-pauses=false" if rig.VARIANT == "old" else "")
+    cluster = rig.Dev()
     cluster.volume("v", "logs")
     top = cluster.mount(2)
     server = subprocess.Popen([sys.executable, "-S", "-c", SERVER, f"{top}/logs/log"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)

@@ -14,6 +14,15 @@ pub static EMBERFS: LazyLock<&str> = LazyLock::new(|| {
     command.into_os_string().into_string().unwrap().leak()
 });
 
+/// The path of the last release's `emberfs` command. It is in the directory that `EMBERFS_OLD` names, or else
+/// where `make last-release` puts it.
+pub static LAST_RELEASE: LazyLock<&str> = LazyLock::new(|| {
+    let built = || concat!(env!("CARGO_MANIFEST_DIR"), "/../../.tools/release-0.5").into();
+    let command = env::var_os("EMBERFS_OLD").map_or_else(built, PathBuf::from).join("emberfs");
+    assert!(command.exists(), "{} is missing: `make last-release` builds it", command.display());
+    command.into_os_string().into_string().unwrap().leak()
+});
+
 /// Runs the calling test again under the library, and returns whether this is that run. Only there can a
 /// change return before it is committed.
 pub fn is_under_library() -> bool {

@@ -154,7 +154,7 @@ pub fn back_up_volume(volume: &str, path: PathBuf) -> Result<()> {
     Ok(())
 }
 
-/// Returns whether every volume now keeps its removed files. None does before version 3.
+/// Returns whether every volume now keeps its removed files.
 fn announce(tasks: &[Task]) -> bool {
     let refused = tasks.chunks(ORDERS_MAX).filter(|tasks| {
         thread::scope(|scope| {

@@ -5,7 +5,7 @@
 
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Journal, Op, PageCacheRole, RecoveryTable, SharedArea, Ticket,
-    Version, VolumeId,
+    VolumeId,
 };
 use emberfs_walk::Shortcut;
 
@@ -64,7 +64,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Shortcut for Engine<J, S, L> {
     }
 
     fn opens_provisionally(&self) -> bool {
-        !self.shared.config.trusts_clock && self.shared.version >= Version::V3
+        !self.shared.config.trusts_clock
     }
 
     fn leads(&self, volume: VolumeId, began: Ticket) -> bool {

@@ -1,5 +1,7 @@
 //! The messages between routes and primaries. Any message may be lost, repeated or reordered, and a
 //! message from an epoch other than the receiver's is never acted on (R12).
+//!
+//! A variant that is no longer sent keeps its place, since postcard numbers the variants. It is ignored.
 
 use std::time::Duration;
 
@@ -24,16 +26,16 @@ pub struct Message(pub(crate) Kind);
 pub(crate) enum Kind {
     Replication(replication::Message),
     Session(SessionMessage),
-    /// As [`Self::Replication`], with a time that is ignored. Only release 0.3 sends it.
+    /// No longer sent.
     ReplicationAt(replication::Message, Instant),
-    /// As [`Self::Session`], likewise.
+    /// No longer sent.
     SessionAt(SessionMessage, Instant),
 }
 
 impl Message {
     /// Whether the message belongs on the connection that is kept free of bulk data.
     pub fn is_heartbeat(&self) -> bool {
-        matches!(&self.0, Kind::Replication(message) | Kind::ReplicationAt(message, _) if message.is_heartbeat())
+        matches!(&self.0, Kind::Replication(message) if message.is_heartbeat())
     }
 
     /// Whether the message is a chunk of a snapshot, which should not share a connection with records.
@@ -82,9 +84,7 @@ pub(crate) type Attempt = (Incarnation, u64);
 /// From a route to a primary.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Opens a session. A node has one session at a time. An existing one ends early only if the
-    /// node names it in `replaces`, so that a late duplicate of this message cannot end a live
-    /// session.
+    /// No longer sent.
     Open {
         attempt: Attempt,
         replaces: Option<SessionId>,
@@ -94,14 +94,16 @@ pub(crate) enum Request {
     /// Looks for the primary. Like any request, it is answered by a node that knows of a later
     /// epoch.
     Search,
-    /// As [`Self::Open`], with what the node knows of the session that it replaces. Since version 2.
+    /// Opens a session. A node has one session at a time. An existing one ends early only if the
+    /// node names it in `replaces`, so that a late duplicate of this message cannot end a live
+    /// session.
     OpenAfter {
         attempt: Attempt,
         replaces: Option<SessionId>,
         sent: Instant,
         past: Past,
     },
-    /// As [`InSession::Close`], and is answered with [`Response::Abandoned`]. Only release 0.3 sends it.
+    /// No longer sent.
     Abandon(SessionId),
     /// Answers [`Response::Follow`]. Since version 3.
     Following {
@@ -117,14 +119,14 @@ pub(crate) struct Past {
     /// See [`Recovered::table_id`](crate::Recovered::table_id). The node knows nothing of a session that
     /// was opened with another id.
     pub table_id: u64,
-    /// An earlier daemon's changes may have [deadlines](Deadline) that have yet to pass.
+    /// Always false.
     pub is_recent: bool,
     /// Leased writes were lost with that session.
     pub has_lost_writes: bool,
 }
 
 /// A request to open a session: its attempt, the session that it replaces, and the node's table id.
-pub(crate) type Opening = (Attempt, Option<SessionId>, Option<u64>);
+pub(crate) type Opening = (Attempt, Option<SessionId>, u64);
 
 /// A request within a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -161,8 +163,7 @@ pub(crate) enum InSession {
     },
     /// A call whose [`CallRequest::is_by_holder`] is set. Since version 2.
     CallByHolder(CallRequest),
-    /// A change that relies on a lock in another volume. It may be made only before `until`, or
-    /// before the later time that a resend names. Only in version 2.
+    /// No longer sent.
     GuardedCall {
         call: CallRequest,
         is_by_holder: bool,
@@ -170,7 +171,7 @@ pub(crate) enum InSession {
     },
     /// Comes before each renewal, from a node that is not the primary's. Since version 2.
     OpenFiles(OpenFiles),
-    /// A call whose caller has a premise. With `until` it is also guarded. Since version 2.
+    /// A call whose caller has a premise. `until` is no longer sent.
     CallOnPremise {
         call: Box<CallRequest>,
         is_by_holder: bool,
@@ -179,8 +180,7 @@ pub(crate) enum InSession {
     },
     /// Searches for a deadlock from this wait for a lock. Since version 2.
     Probes(RequestId, Vec<Probe>),
-    /// Acknowledges [`ToSession::LostLease`]: one process has its error, and the node will tell the
-    /// others. Since version 2.
+    /// No longer sent.
     LossNoted(InodeId, SessionId),
     /// The daemon is stopping, and has returned its file leases. Since version 2.
     Stopping,
@@ -225,12 +225,10 @@ pub(crate) enum InSession {
     DropBefore(RequestId),
 }
 
-/// When the locks that a guarded call relies on could pass on.
+/// No longer sent.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Deadline {
-    /// By the primary's clock.
     pub primary: Instant,
-    /// By a second clock, which only release 0.3 has.
     pub causal: Instant,
 }
 
@@ -323,12 +321,11 @@ pub(crate) enum Response {
         session: SessionId,
     },
     In(SessionId, ToSession),
-    /// As [`Self::In`], with the time on the primary's clock. Only in version 2.
+    /// No longer sent.
     InAt(SessionId, ToSession, Instant),
-    /// No request of this session will be executed any more. Since version 2.
+    /// No longer sent.
     Abandoned(SessionId),
-    /// As [`Self::Opened`], with the last takeover from another node before this one was last without
-    /// a session. Unstable changes to the files that it had open may have been lost then. Since version 2.
+    /// As [`Self::Opened`]. Only release 0.5 sends it, and [`ToSession::Losses`] reports the takeover too.
     OpenedAfterTakeover {
         attempt: Attempt,
         session: SessionId,
@@ -382,12 +379,12 @@ pub(crate) enum ToSession {
         owner: emberfs_types::LockOwner,
         probes: Vec<Probe>,
     },
-    /// Fails an fsync, because this session was lost with the file's write lease. Only release 0.3 sends it.
+    /// No longer sent.
     LostLease(CallReply, SessionId),
     /// The disks have room again, for the changes that were refused with a [pause](CallReply::pause). Since
     /// version 2.
     HasRoom,
-    /// These files have just lost their write leases with these sessions. Version 3 has [`Self::Losses`].
+    /// These files lost their write leases with these sessions at version 2. Only release 0.5 sends it.
     Warning(Vec<(InodeId, SessionId)>),
     /// Answers [`InSession::WantTag`]. The note, and every lock that was granted before the request, is
     /// committed. Since version 3.

@@ -92,10 +92,6 @@ impl KnownOpen {
         self.report.is_some()
     }
 
-    pub fn may_have_any(&self) -> bool {
-        self.report.as_ref().is_none_or(|it| !it.filter.is_empty() || !self.recent.is_empty())
-    }
-
     pub fn may_have(&self, inode: InodeId) -> bool {
         self.overflow.is_some()
             || self.recent.contains_key(&inode)

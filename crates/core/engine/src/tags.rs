@@ -16,7 +16,7 @@
 
 use std::collections::BTreeSet;
 
-use emberfs_types::{Errno, InodeId, Instant, NodeId, Position, VolumeId};
+use emberfs_types::{Errno, InodeId, NodeId, Position, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::fencing::Guard;
@@ -92,9 +92,6 @@ pub(crate) enum Reliance {
     Local(Box<Guard>),
     /// None of these may have been revoked.
     Tags(Vec<Tag>),
-    /// Version 2 has no notes. The locks last until this time on the primary's clock. A primary whose clock may
-    /// stop makes no change on that basis.
-    Until(Instant),
 }
 
 /// A message between the primaries of two volumes. It is valid in every epoch.

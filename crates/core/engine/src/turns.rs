@@ -67,12 +67,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Takes a message from the same shard of a peer.
     pub fn handle_message(&mut self, from: NodeId, message: Message) {
         match message.0 {
-            message::Kind::Replication(message) | message::Kind::ReplicationAt(message, _) => {
+            message::Kind::Replication(message) => {
                 self.replicator.handle_message(self.shared.now, from, message);
             }
-            message::Kind::Session(message) | message::Kind::SessionAt(message, _) => {
-                self.deliver(from, message);
-            }
+            message::Kind::Session(message) => self.deliver(from, message),
+            message::Kind::ReplicationAt(..) | message::Kind::SessionAt(..) => {}
         }
         self.settle();
     }
@@ -89,7 +88,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         if self.shared.now >= self.shared.wake {
             self.shared.wake = Instant::NEVER;
             self.shared.stalls.forget_old(self.shared.now);
-            self.writers.forget_passed_deadlines(self.shared.now);
             self.writers.confine_fences();
             for route in self.routes.values_mut() {
                 route.tick(&mut self.writers, &mut self.shared);

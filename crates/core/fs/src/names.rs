@@ -251,11 +251,10 @@ impl<A: SharedArea> Transaction<'_, A> {
         };
         parent.links = links;
         parent.size += 1;
-        let stores_name_hints = self.volume.stores_name_hints;
         let child = self.change(file);
         if file.is_directory() {
             child.parent = dir.id;
-        } else if stores_name_hints {
+        } else {
             child.note_name(dir.id, name);
         }
         let entry = Entry { inode: file.id, kind: file.inode.kind };

@@ -56,7 +56,6 @@ pub struct Volume {
     pub(crate) erasures: BTreeMap<u64, Timestamp>,
     /// As in [`MetaKey::Mended`].
     mended: Option<emberfs_types::Epoch>,
-    pub(crate) stores_name_hints: bool,
 }
 
 impl Volume {
@@ -90,7 +89,6 @@ impl Volume {
             trash: None,
             erasures: BTreeMap::new(),
             mended: None,
-            stores_name_hints: false,
         };
         let mut metadata: BTreeMap<_, _> = metadata.into_iter().collect();
         for (&key, value) in &metadata {
@@ -114,11 +112,6 @@ impl Volume {
             volume.last_junction = volume.applied;
         }
         Ok((volume, metadata))
-    }
-
-    /// Lets later plans store what this cluster version allows.
-    pub fn note_version(&mut self, version: emberfs_types::Version) {
-        self.stores_name_hints = version >= emberfs_types::Version::V3;
     }
 
     /// Notes the epochs that began with an accepted loss, so that no lost file's number is used again.

@@ -267,7 +267,6 @@ impl Node {
                     id,
                     Chunk {
                         is_loss_accepted: false,
-                        is_all_doubtful: false,
                         snapshot,
                         epoch_ends: Vec::new(),
                         last: true,

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Epoch, Instant, Version};
+use emberfs_types::{Epoch, Instant};
 
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
@@ -33,7 +33,7 @@ impl BareReports {
 impl VolumeCopy {
     /// Tells the replicas if this is a bare primary. Returns when to call it again.
     pub fn report_if_bare(&mut self, cx: &mut Cx<'_>) -> Instant {
-        if !self.is_bare || self.serving().is_none() || cx.version < Version::V3 {
+        if !self.is_bare || self.serving().is_none() {
             return Instant::NEVER;
         }
         if cx.now >= self.bare_reports.send_at {

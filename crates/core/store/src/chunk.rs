@@ -168,7 +168,6 @@ impl Body {
                 damaged,
                 body: body.into(),
                 is_loss_accepted: false,
-                is_all_doubtful: false,
             },
             checksum,
         )
@@ -223,11 +222,6 @@ impl Body {
             Some(key::bytes(volume, inode, &(start..end)))
         });
         blocks.chain(self.unread.lost.iter().map(|(keys, _)| keys.clone())).collect()
-    }
-
-    /// Assumes the worst of a source that cannot say which of its damage has changed.
-    pub fn doubt_all_damage(&mut self) {
-        self.doubtful.extend(self.damaged_keys().into_iter().map(|keys| (keys, ())));
     }
 
     /// Whether importing this would drop what may be the last sound version of a row or a byte.

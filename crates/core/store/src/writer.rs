@@ -209,9 +209,6 @@ impl<M: Medium> Writer<M> {
             let medium = this.medium.clone();
             patch::mend(&medium.view(), own, volume, &mut body.items)?;
             body.drop_older_damage();
-            if chunk.is_all_doubtful {
-                body.doubt_all_damage();
-            }
             if !chunk.is_loss_accepted && body.endangers(&medium.view())? {
                 this.imports.remove(&volume);
                 return Ok(StoreEvent::ImportWithheld(volume, this.copy(volume)));

@@ -21,12 +21,17 @@ fn copy_of(history: &History) -> (MemoryMedium, Worker) {
 }
 
 fn since(since: Index) -> Wanted {
-    Wanted { since, takes_names: since.0.is_multiple_of(2), ..Wanted::default() }
+    Wanted { since, ..Wanted::default() }
+}
+
+/// An import that goes on although the source's damage replaces sound data. `lagging.rs` tests the refusal.
+fn import_job(chunk: Chunk) -> StoreJob {
+    StoreJob::Import(VOLUME, Chunk { is_loss_accepted: true, ..chunk })
 }
 
 /// Whether a chunk is accepted. If its import ends with it, either way, that is unstaged.
 fn takes(worker: &mut Worker, chunk: &Chunk) -> bool {
-    let is_taken = match worker.run(StoreJob::Import(VOLUME, chunk.clone()))[..] {
+    let is_taken = match worker.run(import_job(chunk.clone()))[..] {
         [StoreEvent::Imported(..)] => true,
         [StoreEvent::ImportFailed(..)] => false,
         ref other => panic!("{other:?}"),
@@ -538,7 +543,7 @@ fn import_badly(copy: &mut (MemoryMedium, Worker), source: &mut Worker, rng: &mu
     }
     let forfeits = rng.random();
     for chunk in chunks {
-        let events = copy.1.run(StoreJob::Import(VOLUME, chunk));
+        let events = copy.1.run(import_job(chunk));
         assert!(matches!(events[..], [StoreEvent::Imported(..)]));
         if removals_only || (forfeits && rng.random()) {
             copy.1.run(StoreJob::Forfeit(VOLUME));

@@ -61,7 +61,7 @@ impl Copy {
     fn wanted(&self) -> Wanted {
         let StoredCopy { digested, resume, .. } = self.stored();
         let resume = Some(resume.unwrap_or_default());
-        Wanted { since: digested.index, resume, takes_names: true, ..Wanted::default() }
+        Wanted { since: digested.index, resume, ..Wanted::default() }
     }
 
     fn stage(&mut self, chunk: Chunk) -> bool {
@@ -91,7 +91,7 @@ impl Copy {
         if removals_only || self.stored().resume.is_none() {
             self.unstage();
         }
-        let wanted = Wanted { takes_names: rng.random(), removals_only, ..self.wanted() };
+        let wanted = Wanted { removals_only, ..self.wanted() };
         let mut chunks = export(&mut source.worker, wanted);
         chunks.truncate(rng.random_range(0..chunks.len()));
         for chunk in chunks {

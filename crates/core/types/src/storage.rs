@@ -340,7 +340,6 @@ impl ExportId {
 
 /// What a copy that is behind asks of an export.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[expect(clippy::struct_excessive_bools, reason = "they are independent choices")]
 pub struct Wanted {
     /// It has everything up to here, and wants what has changed since.
     pub since: Index,
@@ -354,14 +353,6 @@ pub struct Wanted {
     /// lacks any of that is exported from the beginning. It is sent beside the rest.
     #[serde(skip)]
     pub resume: Option<ResumePoint>,
-    /// Whether it may be sent single names of a directory, and not only whole listings. The source sets
-    /// this from the cluster version.
-    #[serde(skip)]
-    pub takes_names: bool,
-    /// Whether it may be told which of the source's damage it may still have a current version of. The
-    /// source sets this likewise.
-    #[serde(skip)]
-    pub takes_doubts: bool,
 }
 
 /// One chunk of a snapshot transfer, about a megabyte. Chunks are imported in order, each once.
@@ -382,10 +373,6 @@ pub struct Chunk {
     /// the operator's word.
     #[serde(skip)]
     pub is_loss_accepted: bool,
-    /// Whether any of that damage may lie in data that has not changed. The importer sets this before
-    /// version 4, when no source can say which does.
-    #[serde(skip)]
-    pub is_all_doubtful: bool,
 }
 
 /// Work for the shared area. Jobs take effect in the order given, but may be reported out of it.

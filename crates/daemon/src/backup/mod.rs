@@ -52,7 +52,7 @@ impl Context {
         self.send(order.report_to, Message::Report(order.id, report));
     }
 
-    /// Makes a call about a volume's trash. If it fails, as it does before version 3, the trash keeps its
+    /// Makes a call about a volume's trash. If it fails, the trash keeps its
     /// files for longer, or a backup finds that some are missing.
     fn tell_trash(&self, volume: VolumeId, op: TrashOp) {
         let request = Request::VolumeAdmin(FileId::root_of(volume), AdminOp::Trash(op));

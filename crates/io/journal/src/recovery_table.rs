@@ -16,7 +16,7 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use emberfs_types::{RECOVERY_ENTRY_MAX, RecoveryTable, Version};
+use emberfs_types::{RECOVERY_ENTRY_MAX, RecoveryTable};
 use rustix::fs::FallocateFlags;
 
 use crate::file::{lock, read_write};
@@ -30,30 +30,28 @@ const MAGIC: &[u8; 16] = b"emberfs ledger\n\0";
 /// Covers the layout. Raising it would make a reload into the new release fail.
 const VERSION: u32 = 4;
 const SLOT: usize = 1 + RECOVERY_ENTRY_MAX;
-const SLOTS: u32 = 131_072;
-/// The size from protocol version 4 on. An earlier release would empty a table of another size than its own.
-const LARGE_SLOTS: u32 = 4 * SLOTS;
+const SLOTS: u32 = 524_288;
+/// The size of a table that was made before its cluster reached protocol version 4.
+const SMALL_SLOTS: u32 = SLOTS / 4;
 
 /// A recovery table in a mapped file.
 #[derive(Debug)]
 pub struct MappedRecoveryTable(Mapping);
 
 impl MappedRecoveryTable {
-    /// Opens the recovery table in `dir`. It is empty if it is new, or from before the last boot. It then
-    /// gets the size that the cluster `version` allows, and otherwise keeps its own.
+    /// Opens the recovery table in `dir`. It is empty if it is new, or from before the last boot. Otherwise it keeps its size.
     ///
     /// `dir` belongs on tmpfs, under `/run` or `/dev/shm`. A disk is just as correct, but there the
     /// kernel writes dirty pages back now and then, and the next store to each waits for the file
     /// system.
-    pub fn open(dir: &Path, version: Version) -> Result<Self, OpenError> {
-        Self::with_slots(dir, slots_at(version))
+    pub fn open(dir: &Path) -> Result<Self, OpenError> {
+        Self::with_slots(dir, SLOTS)
     }
 
-    /// Gives the table in `dir` the size that the cluster `version` allows, and keeps its entries.
-    /// Only a starting supervisor may do so, since one of an earlier release cannot be running then.
-    pub fn grow(dir: &Path, version: Version) -> Result<(), OpenError> {
+    /// Gives the table in `dir` the full size, and keeps its entries. Only a starting supervisor may do so.
+    pub fn grow(dir: &Path) -> Result<(), OpenError> {
         let file = lock_when_free(&read_write().open(dir.join(RECOVERY_TABLE))?)?;
-        Ok(allocate(&file, slots_at(version))?)
+        Ok(allocate(&file, SLOTS)?)
     }
 
     /// As [`Self::open`], for a recovery table of another size.
@@ -94,7 +92,7 @@ impl MappedRecoveryTable {
         if found.starts_with(MAGIC) && found.ends_with(boot) && version != VERSION {
             return Err(OpenError::UnknownVersion(version));
         }
-        if found != label || file.metadata()?.len() < offset(slots.min(SLOTS)) {
+        if found != label || file.metadata()?.len() < offset(slots.min(SMALL_SLOTS)) {
             file.set_len(0)?;
             allocate(&file, slots)?;
             file.write_all_at(&label, 0)?;
@@ -116,10 +114,6 @@ fn lock_when_free(file: &fs::File) -> Result<fs::File, OpenError> {
             locked => return locked,
         }
     }
-}
-
-fn slots_at(version: Version) -> u32 {
-    if version < Version::V4 { SLOTS } else { LARGE_SLOTS }
 }
 
 /// A store to a hole would be SIGBUS on a full file system.
@@ -179,10 +173,7 @@ mod tests {
         recovery_table.put(1, b"cleared");
         recovery_table.put(SLOTS - 1, &[7; RECOVERY_ENTRY_MAX]);
         recovery_table.clear(1);
-        assert!(matches!(
-            MappedRecoveryTable::open(dir.path(), Version::V3),
-            Err(OpenError::InUse)
-        ));
+        assert!(matches!(MappedRecoveryTable::open(dir.path()), Err(OpenError::InUse)));
         drop(recovery_table);
 
         let recovery_table =
@@ -198,27 +189,32 @@ mod tests {
     }
 
     #[test]
-    fn a_recovery_table_keeps_its_size_and_its_entries_when_the_version_changes() {
-        for (made, opened, slots) in
-            [(Version::V3, Version::V4, SLOTS), (Version::V4, Version::V3, LARGE_SLOTS)]
-        {
-            let dir = tempfile::tempdir().unwrap();
-            MappedRecoveryTable::open(dir.path(), made).unwrap().put(slots - 1, b"kept");
-            let table = MappedRecoveryTable::open(dir.path(), opened).unwrap();
-            assert_eq!((table.slots(), table.get(slots - 1).unwrap()), (slots, b"kept".into()));
+    fn a_small_recovery_table_keeps_its_entries_and_its_size_until_it_is_grown() {
+        let dir = tempfile::tempdir().unwrap();
+        MappedRecoveryTable::with_slots(dir.path(), SMALL_SLOTS)
+            .unwrap()
+            .put(SMALL_SLOTS - 1, b"kept");
+        for slots in [SMALL_SLOTS, SLOTS] {
+            let table = MappedRecoveryTable::open(dir.path()).unwrap();
+            assert_eq!(
+                (table.slots(), table.get(SMALL_SLOTS - 1).unwrap()),
+                (slots, b"kept".into())
+            );
+            drop(table);
+            MappedRecoveryTable::grow(dir.path()).unwrap();
         }
     }
 
     #[test]
     fn a_lock_that_outlasts_its_daemon_for_a_moment_is_waited_for() {
         let dir = tempfile::tempdir().unwrap();
-        let earlier = MappedRecoveryTable::open(dir.path(), Version::V3).unwrap();
+        let earlier = MappedRecoveryTable::open(dir.path()).unwrap();
         thread::scope(|scope| {
             scope.spawn(move || {
                 thread::sleep(Duration::from_millis(100));
                 drop(earlier);
             });
-            MappedRecoveryTable::open(dir.path(), Version::V3).unwrap();
+            MappedRecoveryTable::open(dir.path()).unwrap();
         });
     }
 }

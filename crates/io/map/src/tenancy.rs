@@ -15,7 +15,6 @@ type Revokes = Box<dyn FnMut(&[u8]) -> bool + Send>;
 pub struct Tenancy {
     server: ServerId,
     may_take_over: bool,
-    is_finalized: Box<dyn Fn() -> bool + Send>,
     /// See [`Self::unless_revoked`].
     revokes: Revokes,
     is_revoked: bool,
@@ -24,16 +23,10 @@ pub struct Tenancy {
 }
 
 impl Tenancy {
-    /// `has_caught_up` says that some copy counts from the daemon's start. `is_finalized` says whether the
-    /// cluster is at version 4.
-    pub fn new(
-        server: ServerId,
-        has_caught_up: bool,
-        is_finalized: impl Fn() -> bool + Send + 'static,
-    ) -> Self {
-        let is_finalized = Box::new(is_finalized);
+    /// `has_caught_up` says that some copy counts from the daemon's start.
+    pub fn new(server: ServerId, has_caught_up: bool) -> Self {
         let (may_take_over, revokes) = (!has_caught_up, Box::new(|_: &[u8]| false));
-        Self { server, may_take_over, is_finalized, revokes, is_revoked: false, wanted: None }
+        Self { server, may_take_over, revokes, is_revoked: false, wanted: None }
     }
 
     /// A revoked server takes no node over, since it would only stop its replacement. `revokes` is given each
@@ -58,7 +51,7 @@ impl Tenancy {
         } else if self.is_revoked && self.may_take_over && self.wanted.is_none() {
             return Ok(None);
         }
-        if if found.is_some() { self.may_take_over } else { (self.is_finalized)() } {
+        if found.is_none() || self.may_take_over {
             // Counting would give the same generation twice, after a restore of the map.
             let date = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             let generation = found.map_or(0, |it| it.generation.saturating_add(1)).max(date);
@@ -80,15 +73,13 @@ mod tests {
     }
 
     #[test]
-    fn no_server_is_named_while_the_node_can_be_rolled_back() {
-        assert_eq!(Tenancy::new(OWN, false, || false).check(None).unwrap(), None);
-        assert!(Tenancy::new(OWN, true, || true).check(None).unwrap().is_some());
+    fn a_node_that_has_no_server_is_taken_whatever_its_copies_are() {
+        assert!(Tenancy::new(OWN, true).check(None).unwrap().is_some());
     }
 
     #[test]
     fn a_starting_server_takes_its_node_over_once() {
-        // An empty disk has yet to learn the cluster's version.
-        let mut tenancy = Tenancy::new(OWN, false, || false);
+        let mut tenancy = Tenancy::new(OWN, false);
         let taken = tenancy.check(Some(OTHER)).unwrap().unwrap();
         assert!(taken > OTHER && taken.server == OWN);
         assert_eq!(tenancy.check(Some(OTHER)).unwrap(), Some(taken));
@@ -97,17 +88,16 @@ mod tests {
 
     #[test]
     fn a_revoked_server_takes_nothing_over() {
-        let mut tenancy = Tenancy::new(OWN, false, || true).unless_revoked(|list| list == b"own");
+        let mut tenancy = Tenancy::new(OWN, false).unless_revoked(|list| list == b"own");
         tenancy.note_revocations(b"own");
         assert_eq!(tenancy.check(Some(OTHER)).unwrap(), None);
     }
 
     #[test]
     fn a_server_whose_copies_may_count_never_takes_its_node_back() {
-        assert!(Tenancy::new(OWN, true, || true).check(Some(OTHER)).is_err());
+        assert!(Tenancy::new(OWN, true).check(Some(OTHER)).is_err());
 
-        let (mut tenancy, own) =
-            (Tenancy::new(OWN, false, || true), Tenure { server: OWN, ..OTHER });
+        let (mut tenancy, own) = (Tenancy::new(OWN, false), Tenure { server: OWN, ..OTHER });
         assert_eq!(tenancy.check(Some(own)).unwrap(), None);
         assert!(tenancy.check(Some(after(own))).is_err());
     }

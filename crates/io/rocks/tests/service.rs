@@ -124,8 +124,7 @@ fn random_histories_survive_restarts_and_imports() {
             store.check(&history);
 
             let since = Index(behind.submitted as u64);
-            behind
-                .import_from(&mut store, Wanted { since, takes_names: true, ..Wanted::default() });
+            behind.import_from(&mut store, Wanted { since, ..Wanted::default() });
             let imported = behind.submitted;
             drop((store, behind));
             (store, behind) = (Store::start(dir.path()), Store::start(other.path()));

@@ -48,7 +48,7 @@ struct Options {
     #[arg(long, value_name = "N")]
     nodes: Option<u32>,
     /// Deal the nodes out to this many sites, named s1, s2 and so on [default: no sites]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(3..), conflicts_with = "unfinalized")]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(3..))]
     sites: Option<u32>,
     /// Spread the nodes, or those of each site, over this many racks [default: one rack per node]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]

@@ -86,6 +86,7 @@ impl Drop for SmallDisk {
 
 /// A new repository, its key, and room for restores.
 struct Repo {
+    program: &'static str,
     dir: TempDir,
     url: String,
     variables: Vec<(&'static str, String)>,
@@ -93,14 +94,24 @@ struct Repo {
 
 impl Repo {
     fn in_directory() -> Self {
+        Self::in_directory_by(*EMBERFS)
+    }
+
+    fn in_directory_by(program: &'static str) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let url = dir.path().join("repo").display().to_string();
-        Self { dir, url, variables: Vec::new() }.init()
+        Self { program, dir, url, variables: Vec::new() }.init()
     }
 
     fn in_s3(server: &S3Server) -> Self {
         let url = format!("s3://{}/some/prefix", S3Server::BUCKET);
-        Self { dir: tempfile::tempdir().unwrap(), url, variables: server.variables().into() }.init()
+        Self {
+            program: *EMBERFS,
+            dir: tempfile::tempdir().unwrap(),
+            url,
+            variables: server.variables().into(),
+        }
+        .init()
     }
 
     fn init(self) -> Self {
@@ -113,7 +124,11 @@ impl Repo {
     }
 
     fn command(&self, arguments: Arguments) -> Command {
-        let mut command = Command::new(*EMBERFS);
+        self.command_by(self.program, arguments)
+    }
+
+    fn command_by(&self, program: &str, arguments: Arguments) -> Command {
+        let mut command = Command::new(program);
         command.arg("backup").args(arguments).args(["--repo", &self.url, "--key-file"]);
         command.arg(self.path("key")).envs(self.variables.iter().cloned());
         command

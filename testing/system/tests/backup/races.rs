@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::thread;
 use std::time::Duration;
 
-use emberfs_harness::{Builder, Direction, deliver, wait_for};
+use emberfs_harness::{Direction, deliver, wait_for};
 
 use crate::tree::{assert_same, describe};
 use crate::{Repo, SmallDisk, builder, busy_node, healthy, noise, text};
@@ -86,7 +86,13 @@ fn backups_prunes_and_listings_at_once_leave_only_good_backups() {
 fn a_backup_that_fills_the_repository_takes_its_objects_away_again() {
     let (cluster, disk) = (healthy(builder()), SmallDisk::new(c"size=20m"));
     let url = disk.0.path().display().to_string();
-    let repo = Repo { dir: tempfile::tempdir().unwrap(), url, variables: Vec::new() }.init();
+    let repo = Repo {
+        program: *emberfs_system::EMBERFS,
+        dir: tempfile::tempdir().unwrap(),
+        url,
+        variables: Vec::new(),
+    }
+    .init();
     let mount = cluster.mount(1);
     deliver(&mount.join("inbox"), &noise(0, 4 << 20)).unwrap();
     repo.run(&mount);
@@ -98,16 +104,7 @@ fn a_backup_that_fills_the_repository_takes_its_objects_away_again() {
 
 #[test]
 fn a_file_that_moves_between_volumes_during_a_run_is_in_its_backups() {
-    move_during_a_run(builder());
-}
-
-#[test]
-fn a_file_that_moves_during_a_run_is_in_its_backups_before_finalizing() {
-    move_during_a_run(builder().options(["--unfinalized"]));
-}
-
-fn move_during_a_run(builder: Builder) {
-    let (mut cluster, repo) = (healthy(builder), Repo::in_directory());
+    let (mut cluster, repo) = (healthy(builder()), Repo::in_directory());
     repo.configure(&mut cluster, "interval_s = 0\nrate_mb = 1");
     // One replica backs up volumes 1 and 3, and takes them in the order of their paths.
     let [to, _, from] = ["a", "other", "b"].map(|name| {

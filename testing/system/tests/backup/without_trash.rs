@@ -2,18 +2,29 @@
 
 use std::path::Path;
 
-use emberfs_harness::wait_for;
+use emberfs_harness::{Cluster, wait_for};
+use emberfs_system::{EMBERFS, LAST_RELEASE};
 use serde_json::Value;
 
 use crate::trash::{shell, two_volumes};
-use crate::{Repo, builder, healthy};
+use crate::{Repo, builder, healthy, json_of};
 
 /// Restores everything. Returns the report, and the sorted lines of the files that may have been moved.
 fn restore(repo: &Repo) -> (Value, String) {
     let into = repo.path("into");
-    let report = repo.ok(&[&"restore", &"/", &"--into", &into]);
+    let restore = &mut repo.command_by(*EMBERFS, &[&"restore", &"/", &"--into", &into, &"--json"]);
+    let report = json_of(restore);
     let aside = "find . -path '*/EMBERFS-MAYBE-MOVED-*' -type f -exec cat {} + | sort; rm -r $PWD";
     (report, shell(&into, aside))
+}
+
+/// A cluster of the last release at version 2, and a repository that its command writes.
+fn at_version_2() -> (Cluster, Repo) {
+    let options = ["--journal-mb=32", "--cache-mb=32", "--unfinalized"];
+    (
+        healthy(Cluster::builder(*LAST_RELEASE).options(options)),
+        Repo::in_directory_by(*LAST_RELEASE),
+    )
 }
 
 fn step(repo: &Repo, volume: &Path, line: &str) {
@@ -23,7 +34,7 @@ fn step(repo: &Repo, volume: &Path, line: &str) {
 
 #[test]
 fn moved_files_are_restored_from_backups_of_version_2_and_across_finalizing() {
-    let (cluster, repo) = (healthy(builder().options(["--unfinalized"])), Repo::in_directory());
+    let (cluster, repo) = at_version_2();
     let [from, to] = two_volumes(&cluster);
     step(&repo, &from, "mkdir ada; echo 1 > ada/1; echo 2 > 2; ln 2 link; echo 4 > 4; echo 5 > 5");
     repo.run(&to);
@@ -64,7 +75,7 @@ fn a_removed_volumes_last_backup_may_have_one_name_both_in_its_tree_and_in_its_t
 
 #[test]
 fn backups_of_version_2_restore_without_a_warning_if_no_name_was_removed_within_the_margin() {
-    let (cluster, repo) = (healthy(builder().options(["--unfinalized"])), Repo::in_directory());
+    let (cluster, repo) = at_version_2();
     let [from, to] = two_volumes(&cluster);
     step(&repo, &from, "mkdir ada; echo 1 > ada/1");
     std::thread::sleep(std::time::Duration::from_secs(61));

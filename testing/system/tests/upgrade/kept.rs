@@ -123,10 +123,10 @@ fn create(archive: &Path) {
 }
 
 fn open(version: Version) {
-    let mut cluster = if version < Version::OLDEST_RUNNABLE {
-        crate::migration::migrated(version)
-    } else {
-        unpack(start(), version)
+    let mut cluster = match version {
+        Version(1) => crate::migration::migrated(version),
+        _ if version < Version::OLDEST_RUNNABLE => crate::migration::raised(version),
+        _ => unpack(start(), version),
     };
     cluster.run().unwrap();
     check(&cluster);

@@ -195,6 +195,28 @@ pub fn migrated(version: Version) -> Cluster {
     old.cluster
 }
 
+/// The same for a cluster that was founded at this version, and so needs only its version raised.
+pub fn raised(version: Version) -> Cluster {
+    let cluster = Cluster::builder(*EMBERFS).options(SIZES).start().unwrap();
+    let mut cluster = kept::unpack(cluster, version);
+    let [newest, own] = [Version::NEWEST, version].map(|it| format!("first_version = {it}\n"));
+    let configs: Vec<_> =
+        cluster.nodes().map(|it| cluster.node_dir(it).join("config.toml")).collect();
+    for file in configs.iter().chain([&cluster.dir().join("cluster.toml")]) {
+        edit(file, |it| it.replace(&newest, &own));
+    }
+    let failure = cluster.run().unwrap_err().to_string();
+    assert!(failure.contains("run `emberfs migrate` on each server"), "{failure}");
+    _ = cluster.stop(Signal::TERM);
+    for config in configs {
+        for outcome in ["is migrated", "needs no migration"] {
+            let said = cluster.emberfs(&[&"migrate", &"--config", &config]).unwrap();
+            assert!(said.contains(outcome), "{said}");
+        }
+    }
+    cluster
+}
+
 fn survives_a_kill_at_each_step(version: Version, has_etcd: bool) {
     let mut old = Old::new(version, has_etcd.then(|| EtcdCluster::start(&[]).unwrap()));
     old.kill_first_step_everywhere();
@@ -240,7 +262,7 @@ fn a_migration_refuses_running_nodes_and_whatever_is_a_namesakes() {
     let its_list = namesake.sign_revocations(&name, 0, &[].into()).unwrap();
 
     // With a first version, the nodes of `emberfs dev` stand in for those of an earlier release.
-    let [comment, setting] = ["# A comment.", "first_version = 2"];
+    let [comment, setting] = ["# A comment.", "first_version = 4"];
     let configs: Vec<_> = old.cluster.nodes().map(|node| old.config(node)).collect();
     let replace = |from, to| {
         for file in &configs {

@@ -232,7 +232,7 @@ impl<L: RecoveryTable> Writers<L> {
             if !survived {
                 // The name may have led to another file by then, so no heir may use the handle either.
                 if let Some(ProvisionalOpen { handle, .. }) = open
-                    && (self.handles.file(handle).is_some() || self.handles.may_be_incomplete())
+                    && self.handles.file(handle).is_some()
                 {
                     self.fence(Scope::Handle(handle, volume), false);
                 }

@@ -27,7 +27,7 @@ pub(super) enum RecoveryEntry {
     Evicted(VolumeId, u32, evicted::Bits),
     /// Who took the lock that a fenced handle has lost.
     LostLock(VolumeId, Locker),
-    /// An upper bound on the handles of this shard's open files that have no entry in the table.
+    /// No longer stored.
     Newest(VolumeId, Handle),
     /// As [`Self::Lock`], for a lock that [is its process's own](Locker::is_own).
     OwnLock(VolumeId, Locker),
@@ -37,7 +37,7 @@ pub(super) enum RecoveryEntry {
     RangeLock(VolumeId, Locker, u64),
     /// As [`Self::LostLock`], for the same.
     LostRangeLock(VolumeId, Locker, u64),
-    /// A change that relies on a lock in another volume is on its way to this one.
+    /// No longer stored.
     Guarded(VolumeId),
     /// The primary has yet to learn that the last session lost leased writes.
     LostLeased(VolumeId),
@@ -54,8 +54,7 @@ pub(super) enum RecoveryEntry {
     KnowsLosses(VolumeId, LossNumber),
     /// As [`Self::Appended`], for the provisional open of this handle and whichever record follows it. Since version 3.
     Provisional(Unconfirmed, Position, Handle),
-    /// Stands for the fences of this volume's shard that [found no room](super::overflow). It is stored at any version,
-    /// so that a release which would ignore those fences cannot start.
+    /// Stands for the fences of this volume's shard that [found no room](super::overflow).
     Summary(VolumeId, Summary),
 }
 
@@ -63,12 +62,12 @@ pub(super) enum RecoveryEntry {
 pub(super) const WHOLE_VOLUME: InodeId = InodeId(0);
 
 /// Nor has any these. With one of them, a fenced process has seen a read fail: through the kernel, or in the
-/// library. Release 0.4 discards such an entry.
+/// library.
 pub(super) const KERNEL_READS: InodeId = InodeId(u64::MAX);
 pub(super) const ALL_READS: InodeId = InodeId(u64::MAX - 1);
 
 impl RecoveryEntry {
-    /// Says that a process's fence on this volume calls for no error in any other. Release 0.4 discards it.
+    /// Says that a process's fence on this volume calls for no error in any other.
     pub const fn confining(process: ProcessId, volume: VolumeId) -> Self {
         Self::Told(FileId { volume, inode: WHOLE_VOLUME }, process)
     }
@@ -115,11 +114,7 @@ pub fn open_files(recovery_table: &impl RecoveryTable) -> BTreeSet<FileId> {
 pub(crate) fn newest_handle(recovery_table: &impl RecoveryTable) -> Handle {
     let entries = (0..recovery_table.slots()).filter_map(|slot| recovery_table.get(slot));
     let handle_in = |entry: Vec<u8>| match postcard::from_bytes(&entry) {
-        Ok(
-            RecoveryEntry::Open(handle, _)
-            | RecoveryEntry::OpenedIn(handle, ..)
-            | RecoveryEntry::Newest(_, handle),
-        ) => Some(handle),
+        Ok(RecoveryEntry::Open(handle, _) | RecoveryEntry::OpenedIn(handle, ..)) => Some(handle),
         _ => None,
     };
     entries.filter_map(handle_in).max().unwrap_or_default()

@@ -17,7 +17,7 @@ pub(crate) struct Handles {
     files: BTreeMap<Handle, (FileId, Slot)>,
     /// The slots for the files that calls are creating.
     creating: BTreeMap<Handle, Slot>,
-    /// Who opened each of those, unless that was under an earlier release.
+    /// Who opened each file.
     openers: FxHashMap<Handle, ProcessId>,
     /// Those whose `open` has yet to return.
     opening: FxHashSet<Handle>,
@@ -25,9 +25,6 @@ pub(crate) struct Handles {
     earlier_opens: BTreeMap<CallId, Handle>,
     /// How many handles each file has.
     counts: BTreeMap<FileId, u32>,
-    /// The slot of the [`RecoveryEntry::Newest`] entry, and the handle that recovery found in it.
-    newest_slot: Option<Slot>,
-    unrecorded: Handle,
 }
 
 impl Handles {
@@ -55,11 +52,6 @@ impl Handles {
 
     pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
         self.counts.keys().map(|file| file.volume)
-    }
-
-    /// Whether a file may be open without an entry, as release 0.4 allowed once the table was half full.
-    pub const fn may_be_incomplete(&self) -> bool {
-        self.newest_slot.is_some()
     }
 }
 
@@ -180,13 +172,5 @@ impl<L: RecoveryTable> Writers<L> {
         self.track_open(handle, file, slot);
         self.handles.openers.extend(opener.map(|it| (handle, it)));
         self.handles.earlier_opens.extend(id.map(|id| (id, handle)));
-    }
-
-    pub(super) fn recover_newest(&mut self, handle: Handle, slot: Slot) {
-        let Handles { newest, newest_slot, unrecorded, .. } = &mut self.handles;
-        // Of two, the one that is kept must be the greater.
-        let spare = if handle >= *unrecorded { newest_slot.replace(slot) } else { Some(slot) };
-        (*newest, *unrecorded) = (handle.max(*newest), handle.max(*unrecorded));
-        self.free(spare);
     }
 }

@@ -56,13 +56,6 @@ struct Table {
     /// The number of each volume's session, and until when it is sure to last.
     sessions: BTreeMap<VolumeId, (u64, Instant)>,
     tags: BTreeMap<VolumeId, Tags>,
-    /// At version 2: when the last answered renewal of each session was sent, and the latest deadline that
-    /// rests on it. An earlier daemon's deadlines may rest on any.
-    renewed: BTreeMap<VolumeId, Instant>,
-    /// At version 2: the volumes that have a read which waits for the next such renewal.
-    awaited_by: BTreeMap<VolumeId, BTreeSet<VolumeId>>,
-    promised: BTreeMap<VolumeId, Instant>,
-    promised_earlier: Instant,
     /// Under `confirm_within`: until when this node relies on being each volume's primary.
     trusted: BTreeMap<VolumeId, Instant>,
     /// The locks that other processes than their takers may share.
@@ -366,14 +359,6 @@ impl LockHolders {
         }
     }
 
-    /// Notes that a renewal which was `sent` at this time has been answered. Returns the volumes that wait for that.
-    pub fn note_renewal(&self, volume: VolumeId, sent: Instant) -> BTreeSet<VolumeId> {
-        let mut table = self.lock();
-        let renewed = table.renewed.entry(volume).or_default();
-        *renewed = sent.max(*renewed);
-        table.awaited_by.remove(&volume).unwrap_or_default()
-    }
-
     /// A number that no earlier lock exceeds.
     pub fn serial(&self) -> u64 {
         self.read().serial
@@ -409,7 +394,6 @@ impl LockHolders {
         }
         table.sessions.remove(&volume);
         table.tags.remove(&volume);
-        table.renewed.remove(&volume);
         table.trusted.remove(&volume);
     }
 
@@ -422,13 +406,7 @@ impl LockHolders {
         // An heir could log a write, and close its descriptor before it is inspected.
         let heir_may_log = table.shareable.get(&volume).is_some_and(|it| it.lost > 0)
             && ShardId::all().any(has_permit);
-        let promised = table.promised.get(&volume).copied().unwrap_or_default();
-        !heir_may_log && now >= promised.max(table.promised_earlier)
-    }
-
-    /// Replaces no session before this time, since an earlier daemon's change may rely on any.
-    pub fn promise_all(&self, until: Instant) {
-        self.lock().promised_earlier = until;
+        !heir_may_log
     }
 
     pub fn standing(&self, process: ProcessId, volume: VolumeId, now: Instant) -> Standing {

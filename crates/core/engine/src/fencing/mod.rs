@@ -48,7 +48,6 @@ use locks::{Locker, Locks};
 pub use mount_end::{end_mount, is_settled};
 use overflow::{Overflow, Summary};
 use owed_errors::OwedErrors;
-use past::PastSessions;
 pub use recovery::KeptSession;
 pub(crate) use recovery::{KeptLock, KeptLockFile};
 use syncs::{LostChange, ToldSyncs};
@@ -69,7 +68,8 @@ pub(crate) struct Writers<L> {
     told_syncs: ToldSyncs,
     heirs: Heirs,
     loans: Loans,
-    past: PastSessions,
+    /// See [`Past::table_id`](crate::message::Past::table_id).
+    table_id: u64,
     pub lock_holders: LockHolders,
 }
 
@@ -87,7 +87,7 @@ impl<L: RecoveryTable> Writers<L> {
             told_syncs: ToldSyncs::default(),
             heirs: Heirs::default(),
             loans: Loans::new(shard),
-            past: PastSessions::default(),
+            table_id: 0,
             lock_holders,
         }
     }

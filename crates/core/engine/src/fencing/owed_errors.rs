@@ -57,9 +57,7 @@ impl<L: RecoveryTable> Writers<L> {
         });
         for (entry, slot) in entries {
             match entry {
-                RecoveryEntry::Owed(file, cause, upto)
-                    if self.is_open(file) || self.handles.may_be_incomplete() =>
-                {
+                RecoveryEntry::Owed(file, cause, upto) if self.is_open(file) => {
                     let holder = cause.warning.map(|it| it.0).or(cause.holder);
                     self.track_debt(file, reach(cause, upto), holder, Some(slot));
                 }

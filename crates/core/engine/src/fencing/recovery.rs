@@ -101,11 +101,10 @@ impl<L: RecoveryTable> Writers<L> {
                 RecoveryEntry::Evicted(volume, number, bits) => {
                     this.evicted.merge(volume, number, bits, Some(slot));
                 }
-                RecoveryEntry::Guarded(volume) => this.recover_deadline(volume, slot),
+                RecoveryEntry::Guarded(_) | RecoveryEntry::Newest(..) => this.free(Some(slot)),
                 RecoveryEntry::LostLeased(id) => this.recover_lost_leased(id, slot),
                 RecoveryEntry::Leased(change) => writes.push((change, slot)),
                 RecoveryEntry::Lock(volume, locker) => locks.push((volume, locker, slot)),
-                RecoveryEntry::Newest(_, handle) => this.recover_newest(handle, slot),
                 RecoveryEntry::OwnLock(volume, locker) => {
                     locks.push((volume, Locker { is_own: true, ..locker }, slot));
                 }

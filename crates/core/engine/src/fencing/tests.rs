@@ -301,22 +301,6 @@ fn lock_root(writers: &mut Writers<MemoryRecoveryTable>) {
 }
 
 #[test]
-fn at_version_2_a_restarted_daemon_passes_no_lock_on_while_a_change_under_it_may_be_on_its_way() {
-    let (started, other) = (Instant(1), VolumeId(1));
-    for has_passed in [false, true] {
-        let [mut locks, mut data] = start_both(&MemoryRecoveryTable::new(SLOTS));
-        lock_root(&mut locks);
-        data.record_deadline(other, Instant(2));
-        data.forget_passed_deadlines(Instant(1 + u64::from(has_passed)));
-        let [locks, mut data] = start_both(&merged([locks, data]));
-        data.note_start(started, 0);
-        assert_eq!(locks.lock_holders.may_replace_session(VolumeId::ROOT, started), has_passed);
-        let later = started + emberfs_types::LEASE_TERM;
-        assert!(locks.lock_holders.may_replace_session(VolumeId::ROOT, later));
-    }
-}
-
-#[test]
 fn a_former_holders_descriptors_in_other_volumes_stay_fenced_through_restarts() {
     let [mut locks, mut data] = start_both(&MemoryRecoveryTable::new(SLOTS));
     data.opened(Handle(1), change_elsewhere().file);
@@ -392,21 +376,6 @@ fn a_fence_that_finds_the_table_full_outlives_restarts() {
             assert!(writers.admit(&Call { handle, ..call(later, 1, write()) }).is_err());
         }
     }
-}
-
-/// D1r. An entry begins with the number of its variant, and release 0.4 does not start if it meets an unknown one.
-#[test]
-fn only_a_table_with_a_summary_is_refused_after_a_rollback() {
-    const VARIANTS_OF_0_4: u8 = 21;
-    let is_refused = |table: &MemoryRecoveryTable| {
-        (0..SLOTS).filter_map(|it| table.get(it)).any(|entry| entry[0] >= VARIANTS_OF_0_4)
-    };
-    let (writers, count) = overfill();
-    let table = writers.into_recovery_table();
-    assert!(is_refused(&table), "release 0.4 would let a descriptor take a write after its error");
-    let mut writers = start(table);
-    (2..=count).for_each(|it| writers.closed(Handle(it)));
-    assert!(!is_refused(&start(writers.into_recovery_table()).into_recovery_table()));
 }
 
 #[test]

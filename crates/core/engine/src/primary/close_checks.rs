@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{InodeId, Instant, LockOwner, Op, SessionId, Version};
+use emberfs_types::{InodeId, Instant, LockOwner, Op, SessionId};
 
 use super::{Job, Primary};
 use crate::Shared;
@@ -58,9 +58,6 @@ impl Primary {
         holder: Option<(SessionId, LockOwner)>,
         shared: &mut Shared,
     ) -> bool {
-        if shared.version < Version::V3 {
-            return false;
-        }
         let call = (job.session, job.request.request_id);
         let (earlier, until) = (self.locks.close_checks.0.remove(&call), job.arrived + CHECK_MAX);
         let Some(holder @ (session, owner)) = holder else { return false };

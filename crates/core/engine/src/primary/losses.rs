@@ -20,9 +20,10 @@ use emberfs_lease::GrantReason;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Change, Edit, Epoch, InodeId, Journal, Lock, LockMode, MetaKey, NodeId, Op, SharedArea,
-    Undecodable, Version, read_meta,
+    Undecodable, read_meta,
 };
 
+use super::lost_leases::LostLeases;
 use super::replay::Owed;
 use super::sessions::{LISTED_SLOT, MISSED_SLOT};
 use super::waits::Wait;
@@ -42,8 +43,10 @@ const LISTED_MAX: usize = 32;
 #[derive(Default)]
 pub(super) struct Losses {
     list: LossList,
-    /// The stream lacks this epoch's takeover, or at version 2 an acknowledgement.
+    /// The stream lacks this epoch's takeover, or another of the list's losses.
     is_unrecorded: bool,
+    /// The metadata entries of version 2 that the list replaces.
+    obsolete: Vec<MetaKey>,
 }
 
 impl Losses {
@@ -51,19 +54,18 @@ impl Losses {
         self.list = list;
     }
 
-    pub const fn note_unrecorded(&mut self) {
-        self.is_unrecorded = true;
+    pub fn note_obsolete(&mut self, key: MetaKey) {
+        self.obsolete.push(key);
+    }
+
+    /// Numbers the losses of which version 2 had yet to warn some node.
+    pub fn add_unreported(&mut self, epoch: Epoch, lost: &LostLeases) {
+        self.is_unrecorded |= lost.add_unreported(epoch, &mut self.list);
     }
 
     pub fn add_accepted(&mut self, epoch: Epoch) {
         self.list.add_accepted(epoch);
         self.is_unrecorded = true;
-    }
-
-    /// The last loss that a node's own fences do not stand for.
-    pub fn last_for(&self, node: NodeId) -> LossNumber {
-        let last = self.list.unknown_to(node, LossNumber::default()).next();
-        last.map(|loss| loss.number).unwrap_or_default()
     }
 }
 
@@ -121,26 +123,21 @@ impl Session {
 
 impl Primary {
     /// Notes that this epoch began with a takeover. A handover would have recalled every lease.
-    pub(super) fn note_takeover<J, S>(&mut self, failed: Option<NodeId>, env: &Env<'_, J, S>) {
+    pub(super) fn note_takeover(&mut self, failed: Option<NodeId>) {
         // A primary that was away when it won may not have recorded that takeover, and must be told of this one.
         let was_present =
             |node: &NodeId| self.sessions.get(node).is_some_and(|it| !it.exposure.is_away());
         self.losses.list.add_takeover(self.epoch, failed.filter(was_present));
         self.losses.is_unrecorded = true;
-        let mut exempt = None;
-        if env.shared.version < Version::V3 {
-            // Release 0.3 does not record that a primary's own session has no leased writes.
-            exempt = failed.or(Some(env.shared.config.node));
-        }
-        for (&node, session) in &mut self.sessions {
-            session.exposure.is_inherited = !session.is_recorded_closed && Some(node) != exempt;
+        for session in self.sessions.values_mut() {
+            session.exposure.is_inherited = !session.is_recorded_closed;
         }
     }
 
     /// Whether an operator has accepted a loss since the list last changed.
     pub(super) fn lacks_accepted_loss<J: Journal, S>(&self, env: &Env<'_, J, S>) -> bool {
         let accepted = env.replicator.accepted_losses(self.volume).pop();
-        env.shared.version >= Version::V3 && accepted > Some(self.losses.list.last().epoch)
+        accepted > Some(self.losses.list.last().epoch)
     }
 
     /// Whether a node has yet to fence the descriptors that are older than an accepted loss.
@@ -254,11 +251,9 @@ impl Primary {
 
     /// Whether an fsync must wait to learn if a silent node has writes to replay. Other calls pass such
     /// a node over, but an fsync would then succeed without those writes.
-    pub(super) fn awaits_holder(&self, job: &Job, shared: &Shared) -> bool {
+    pub(super) fn awaits_holder(&self, job: &Job) -> bool {
         self.sessions.values().filter(|it| it.may_owe() && it.id != job.session).any(|holder| {
-            shared.version < Version::V3
-                || self.sessions[&job.node].exposure.is_away()
-                || self.is_named(job.request.inode, holder)
+            self.sessions[&job.node].exposure.is_away() || self.is_named(job.request.inode, holder)
         })
     }
 
@@ -269,14 +264,14 @@ impl Primary {
     }
 
     /// Whether a call must wait until its node knows which of its descriptors are older than a loss.
-    pub(super) fn awaits_news(&self, job: &Job, shared: &Shared) -> bool {
+    pub(super) fn awaits_news(&self, job: &Job) -> bool {
         let has_missed_any = || {
             let exposure @ &Exposure { known, missed, .. } = &self.sessions[&job.node].exposure;
             let mut news = self.losses.list.unknown_to(job.node, known);
             news.any(|loss| exposure.is_away() || Some(loss.number) <= missed)
         };
         match job.request.op {
-            Op::Sync if shared.version >= Version::V3 && has_missed_any() => true,
+            Op::Sync if has_missed_any() => true,
             Op::Sync | Op::Open { .. } | Op::Create(_) => {
                 self.has_news_of(job.node, job.request.inode)
             }
@@ -295,7 +290,7 @@ impl Primary {
     fn send_news<J: Journal, S>(&mut self, node: NodeId, env: &mut Env<'_, J, S>) {
         let Session { id, exposure: Exposure { known, missed, .. }, .. } = self.sessions[&node];
         let list = &self.losses.list;
-        if known < list.last() && env.shared.version >= Version::V3 {
+        if known < list.last() {
             let missed = missed.unwrap_or(list.last());
             let news = LossNews { after: known, losses: list.after(known), missed };
             let response = Response::In(id, ToSession::Losses(news));
@@ -329,7 +324,7 @@ impl Primary {
         let session = &self.sessions[&node];
         (session.exposure.is_lost && self.may_have_leased_writes(session)).then_some(())?;
         let mut list = self.losses.list.clone();
-        if env.shared.version >= Version::V3 && !is_planted(Bug::HideLostLease) {
+        if !is_planted(Bug::HideLostLease) {
             let leased = self.leases.written_by(session.id);
             let mut files: Vec<_> = leased.filter(|&it| self.is_shared(it, node, env)).collect();
             if session.may_owe() {
@@ -351,19 +346,11 @@ impl Primary {
 
     /// Brings the stream's list up to date. Returns false if the journal has no room.
     pub(super) fn record_losses<J: Journal, S>(&mut self, env: &mut Env<'_, J, S>) -> bool {
-        if env.shared.version >= Version::V3 && self.unfinalized.take_lost() {
-            self.losses.list.add_unknown(self.epoch);
-            self.losses.note_unrecorded();
-        }
         if !self.losses.is_unrecorded {
             return true;
         }
-        let edit = if env.shared.version >= Version::V3 {
-            let list = Change::put_meta(MetaKey::Losses, &self.losses.list);
-            Edit::of(self.unfinalized.removals().chain([list]).collect::<Vec<_>>())
-        } else {
-            Edit::of([self.unfinalized.entry(&self.losses.list)])
-        };
+        let removals = self.losses.obsolete.iter().copied().map(Change::RemoveMeta);
+        let edit = Edit::of(removals.chain([Change::put_meta(MetaKey::Losses, &self.losses.list)]));
         if self.has_reserve(edit.encode().len(), env) {
             self.append(edit, None, env);
             self.losses.is_unrecorded = false;

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Change, Edit, EioCause, Epoch, Index, Journal, MetaKey, NodeId, Position, Undecodable, Version,
-    VolumeId, read_meta,
+    Change, Edit, Epoch, Index, Journal, MetaKey, NodeId, Position, Undecodable, VolumeId,
+    read_meta,
 };
 
 use super::execute::Outcome;
@@ -87,24 +87,8 @@ impl Primary {
             _ if is_planted(Bug::OutlastLock) => false,
             Reliance::Local(guard) => env.shared.now >= env.shared.lock_holders.held_until(guard),
             Reliance::Tags(tags) => tags.iter().any(|&tag| self.revocations.refuses(job.node, tag)),
-            // This node and its replicas may have been paused past the deadline, with their clocks stopped.
-            Reliance::Until(_) if !env.shared.config.trusts_clock && job.request.op.mutates() => {
-                if env.shared.version < Version::V3 {
-                    let (file, pid) =
-                        (self.file(job.request.inode), job.request.caller.process.pid);
-                    let refusal = Err(EioCause::Blocked.report(file, pid));
-                    self.conclude(job, Outcome::plain(refusal, Index(0)), env);
-                    return true;
-                }
-                true
-            }
-            &Reliance::Until(until) => env.shared.now + env.replicator.skipped_time() >= until,
         };
-        if is_revoked && matches!(job.request.reliance, Reliance::Until(_)) {
-            // A route of version 2 knows no refusal. It resends the call, with a later time if it can.
-            let session = self.sessions.get_mut(&job.node).expect("jobs end with their session");
-            session.in_progress.remove(&job.request.request_id);
-        } else if is_revoked {
+        if is_revoked {
             self.conclude(job, Outcome::plain(Err(REVOKED), Index(0)), env);
         }
         is_revoked

@@ -12,7 +12,7 @@ use std::time::Duration;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Answer, Change, Edit, Epoch, Index, Instant, Journal, LATE, LeaseTerm, MetaKey, NodeId, Op,
-    Reply, SessionId, SharedArea, Undecodable, Version, read_meta,
+    Reply, SessionId, SharedArea, Undecodable, read_meta,
 };
 
 use super::losses::Exposure;
@@ -24,7 +24,7 @@ use crate::message::{
     Attempt, CallReply, CallRequest, Dedup, Grant, InSession, Opening, Past, Request, RequestId,
     Response, SLOTS, ToSession,
 };
-use crate::open_files::{KnownOpen, OpenFiles};
+use crate::open_files::KnownOpen;
 use crate::tags::Reliance;
 
 /// This extra slot of the reply cache holds the session's count of leased writes.
@@ -33,9 +33,9 @@ const LEASED_SLOT: u16 = SLOTS;
 /// its callbacks.
 const CALLBACK_HOLDER_SLOT: u16 = SLOTS + 1;
 /// This extra slot says that the session owes no leased write, and gets no write lease. Its node has closed
-/// it, is stopping or is the primary, or the cluster is at version 2. Since version 2.
+/// it, is stopping or is the primary.
 const CLOSED_SLOT: u16 = SLOTS + 2;
-/// This extra slot holds [`Session::table_id`] and [`Session::missed_takeover`]. Since version 2.
+/// This extra slot holds [`Session::table_id`], and an epoch that stands for a missing [`MISSED_SLOT`].
 const TABLE_SLOT: u16 = SLOTS + 3;
 /// This extra slot holds [`Session::recorded_term`]. Since version 2.
 const TERM_SLOT: u16 = SLOTS + 4;
@@ -59,8 +59,6 @@ pub(super) struct Session {
     attempt: Option<Attempt>,
     /// The [id](Past::table_id) of the recovery table in which its node tracks it.
     table_id: Option<u64>,
-    /// See [`Response::OpenedAfterTakeover`]. A session that replaces another inherits this.
-    missed_takeover: Epoch,
     expires: Instant,
     /// The latest renewal whose reply the node has confirmed receiving.
     heard: Option<Instant>,
@@ -111,7 +109,6 @@ impl Session {
             id,
             attempt,
             table_id: None,
-            missed_takeover: Epoch::default(),
             expires,
             heard: None,
             keeps_orphans: true,
@@ -139,7 +136,7 @@ impl Session {
             self.is_recorded_holder = read_meta(meta)?;
         } else if slot == TABLE_SLOT {
             let (table_id, missed_takeover) = read_meta(meta)?;
-            (self.table_id, self.missed_takeover) = (Some(table_id), missed_takeover);
+            self.table_id = Some(table_id);
             self.exposure = Exposure::having_missed(Some(LossNumber::first_of(missed_takeover)));
         } else if slot == MISSED_SLOT {
             self.exposure.restore_missed(meta)?;
@@ -196,11 +193,6 @@ pub(super) fn cached_reply(job: &Job, answer: &Answer) -> Option<Change> {
     }
 }
 
-/// The primary's own node needs none, and version 2 could not report its loss.
-pub(super) fn gets_no_write_lease(node: NodeId, shared: &Shared) -> bool {
-    node == shared.config.node || shared.version < Version::V3
-}
-
 impl Primary {
     pub fn has_session(&self, node: NodeId) -> bool {
         self.sessions.contains_key(&node)
@@ -221,8 +213,7 @@ impl Primary {
         let opener = self.sessions.get(&node).and_then(|session| session.attempt);
         let is_displaced = opener.is_some_and(|it| env.replicator.is_displaced(node, it.0));
         match *request {
-            Request::Open { attempt: (sender, _), .. }
-            | Request::OpenAfter { attempt: (sender, _), .. } => {
+            Request::OpenAfter { attempt: (sender, _), .. } => {
                 let names_none = sender.server() == emberfs_types::ServerId::default();
                 is_displaced || !(names_none || env.replicator.is_named(node, sender))
             }
@@ -244,31 +235,28 @@ impl Primary {
         let now = env.shared.now;
         self.note_follower(node, env.shared);
         let (id, request) = match request {
-            Request::Open { attempt, replaces, sent } => {
-                self.open(node, (attempt, replaces, None), env);
-                return self.report_opening(node, sent, false, env);
-            }
             Request::OpenAfter { attempt, replaces, sent, past } => {
-                let replaces = replaces.filter(|&old| self.settle_past(node, old, past));
-                self.open(node, (attempt, replaces, Some(past.table_id)), env);
+                self.settle_past(node, replaces, past);
+                self.open(node, (attempt, replaces, past.table_id), env);
                 let is_occupied = replaces.is_none()
                     && self.sessions.get(&node).is_some_and(|it| it.attempt != Some(attempt));
                 return self.report_opening(node, sent, is_occupied, env);
             }
             Request::Watch(request) => return self.handle_watch(node, request, env),
-            Request::Abandon(id) => return self.abandon(node, id, env),
             Request::In(id, request) => (id, request),
             Request::Following { has_callbacks: false } => {
                 return self.stop_awaiting(node, env.shared);
             }
-            Request::Search | Request::Following { .. } => return,
+            Request::Search
+            | Request::Following { .. }
+            | Request::Open { .. }
+            | Request::Abandon(_) => return,
         };
         let (lease, is_unconfirmed) = (self.lease(env), self.unconfirmed.is_overdue(now));
         let is_leaving = self.handover == HandoverState::Leaving;
         let Some(session) = self.session_mut(node, id) else {
             if matches!(request, InSession::Renew { .. }) {
-                let last = self.last_ended.get(&node);
-                let last = last.filter(|it| it.0 == id && env.shared.version >= Version::V4);
+                let last = self.last_ended.get(&node).filter(|it| it.0 == id);
                 let ended = last.map_or(ToSession::Ended, |it| ToSession::EndedBefore(it.1));
                 self.respond(node, Response::In(id, ended), env.shared);
             }
@@ -311,9 +299,7 @@ impl Primary {
                     });
                     let (stuck, space) = (self.commits.stuck_for(now), self.space());
                     let renewed = ToSession::Renewed { sent, term, stuck, history, space };
-                    let response = if env.shared.version < Version::V3 {
-                        Response::InAt(id, renewed, now + env.replicator.skipped_time())
-                    } else if env.shared.lease_term < LeaseTerm::LONGEST {
+                    let response = if env.shared.lease_term < LeaseTerm::LONGEST {
                         Response::InTerm(id, renewed, env.shared.lease_term)
                     } else {
                         Response::In(id, renewed)
@@ -325,15 +311,8 @@ impl Primary {
             InSession::CallByHolder(request) => {
                 self.accept(job(CallRequest { is_by_holder: true, ..request }), env);
             }
-            InSession::GuardedCall { call, is_by_holder, until } => {
-                let reliance = Reliance::Until(until.primary);
-                self.accept(job(CallRequest { is_by_holder, reliance, ..call }), env);
-            }
-            InSession::CallOnPremise { mut call, is_by_holder, until, premise } => {
+            InSession::CallOnPremise { mut call, is_by_holder, until: None, premise } => {
                 (call.is_by_holder, call.caller.premise) = (is_by_holder, Some(premise));
-                if let Some(until) = until {
-                    call.reliance = Reliance::Until(until.primary);
-                }
                 self.accept(job(*call), env);
             }
             InSession::TaggedCall { mut call, is_by_holder, premise, tags } => {
@@ -359,14 +338,14 @@ impl Primary {
                 }
                 self.retry_parked(env);
             }
-            InSession::LossNoted(inode, holder) => {
-                self.handle_warned(node, &[(inode, holder)], env);
-            }
-            InSession::Warned(warnings) => self.handle_warned(node, &warnings, env),
+            InSession::GuardedCall { .. }
+            | InSession::CallOnPremise { until: Some(_), .. }
+            | InSession::LossNoted(..)
+            | InSession::Warned(_) => {}
             InSession::Waited(ages) => self.locks.note_earlier_waits(id, &ages, now),
             InSession::WantsNoLeases => session.wants_leases = false,
             InSession::Stopping => self.record_closed(node, env),
-            InSession::OpenFiles(report) => self.take_open_files(node, report),
+            InSession::OpenFiles(report) => session.open_files.take_report(report),
             InSession::Close => self.close(node, env),
             InSession::Unused => {
                 session.keeps_orphans = false;
@@ -420,22 +399,6 @@ impl Primary {
         }
     }
 
-    fn take_open_files(&mut self, node: NodeId, report: OpenFiles) {
-        self.unfinalized.note_report(node, &report);
-        let session = self.sessions.get_mut(&node).expect("the caller found the session");
-        session.open_files.take_report(report);
-    }
-
-    fn abandon<J: Journal, S>(&mut self, node: NodeId, id: SessionId, env: &mut Env<'_, J, S>) {
-        if let Some(session) = self.session_mut(node, id) {
-            session.refused = true;
-        }
-        // Without its lease this node may have a successor, which could have been sent the requests.
-        if self.holds_lease(env) {
-            self.respond(node, Response::Abandoned(id), env.shared);
-        }
-    }
-
     pub(super) fn accept<J: Journal, S: SharedArea>(&mut self, job: Job, env: &mut Env<'_, J, S>) {
         let session = self.sessions.get_mut(&job.node).expect("the caller found the session");
         let request_id = job.request.request_id;
@@ -473,21 +436,14 @@ impl Primary {
         }
     }
 
-    /// Notes what may have been lost with a session that its node wants to replace. Returns whether it
-    /// may be replaced now. One that the node has forgotten is treated as if it had expired. At version 2
-    /// that takes until the deadlines of any changes that rely on its locks have passed.
-    fn settle_past(&mut self, node: NodeId, old: SessionId, past: Past) -> bool {
-        let Some(session) = self.sessions.get_mut(&node).filter(|it| it.id == old) else {
-            return true;
-        };
-        let is_forgotten = session.table_id != Some(past.table_id);
-        if is_forgotten && past.is_recent {
-            return false;
-        }
-        if is_forgotten || past.has_lost_writes {
+    /// Notes what may have been lost with a session that its node wants to replace. One that the node has
+    /// forgotten is treated as if it had expired.
+    fn settle_past(&mut self, node: NodeId, replaces: Option<SessionId>, past: Past) {
+        if let Some(session) = self.sessions.get_mut(&node).filter(|it| Some(it.id) == replaces)
+            && (session.table_id != Some(past.table_id) || past.has_lost_writes)
+        {
             session.exposure.lose_writes();
         }
-        true
     }
 
     pub(super) fn open<J: Journal, S: SharedArea>(
@@ -504,11 +460,7 @@ impl Primary {
             }
             earlier => {
                 let keeps_orphans = earlier.is_some_and(|session| session.keeps_orphans);
-                let (missed_takeover, missed) = match earlier {
-                    Some(earlier) => (earlier.missed_takeover, earlier.exposure.missed()),
-                    None if env.shared.version >= Version::V3 => (Epoch::default(), None),
-                    None => (self.losses.last_for(node).epoch, Some(self.losses.last_for(node))),
-                };
+                let missed = earlier.and_then(|session| session.exposure.missed());
                 if let Some(earlier) = earlier.filter(|_| self.holds_callbacks(node)) {
                     self.callbacks.begin_grace_period(node, earlier.expires);
                 }
@@ -516,18 +468,15 @@ impl Primary {
                     return self.queue_opening(node, opening, env.shared);
                 }
                 let id = SessionId(self.commits.last().next().0);
-                let mut edit = Edit::of([Change::put_meta(MetaKey::Session(node), &id)]);
-                let key = MetaKey::CachedReply(node, TABLE_SLOT);
-                edit.changes
-                    .extend(table_id.map(|it| Change::put_meta(key, &(it, missed_takeover))));
-                if env.shared.version >= Version::V3 {
-                    edit.changes
-                        .push(Change::put_meta(MetaKey::CachedReply(node, MISSED_SLOT), &missed));
-                }
-                let is_recorded_closed = gets_no_write_lease(node, env.shared);
+                let slot = |slot| MetaKey::CachedReply(node, slot);
+                let mut edit = Edit::of([
+                    Change::put_meta(MetaKey::Session(node), &id),
+                    Change::put_meta(slot(TABLE_SLOT), &(table_id, Epoch::default())),
+                    Change::put_meta(slot(MISSED_SLOT), &missed),
+                ]);
+                let is_recorded_closed = node == env.shared.config.node;
                 if is_recorded_closed {
-                    edit.changes
-                        .push(Change::put_meta(MetaKey::CachedReply(node, CLOSED_SLOT), &true));
+                    edit.changes.push(Change::put_meta(slot(CLOSED_SLOT), &true));
                 }
                 let exposure = Exposure::having_missed(missed);
                 self.append(edit, None, env);
@@ -539,8 +488,7 @@ impl Primary {
                 self.sessions.insert(
                     node,
                     Session {
-                        table_id,
-                        missed_takeover,
+                        table_id: Some(table_id),
                         keeps_orphans,
                         is_recorded_closed,
                         exposure,
@@ -552,12 +500,7 @@ impl Primary {
                 id
             }
         };
-        let takeover = self.sessions[&node].missed_takeover;
-        let opened = if table_id.is_some() && takeover > Epoch::default() {
-            Response::OpenedAfterTakeover { attempt, session, takeover }
-        } else {
-            Response::Opened { attempt, session }
-        };
+        let opened = Response::Opened { attempt, session };
         self.respond_after(Index(session.0), node, opened, env);
     }
 
@@ -673,7 +616,7 @@ impl Primary {
         for node in self.sessions.keys().copied().collect::<Vec<_>>() {
             self.recall_idle_leases(node, env);
             self.end_absence(node, env);
-            if gets_no_write_lease(node, env.shared) {
+            if node == env.shared.config.node {
                 self.record_closed(node, env);
             }
         }
@@ -683,7 +626,7 @@ impl Primary {
     /// leaves before that is committed.
     fn reopen<J: Journal, S>(&mut self, node: NodeId, env: &mut Env<'_, J, S>) {
         if self.sessions[&node].is_recorded_closed
-            && !gets_no_write_lease(node, env.shared)
+            && node != env.shared.config.node
             && self.has_reserve(0, env)
         {
             let change = Change::RemoveMeta(MetaKey::CachedReply(node, CLOSED_SLOT));
@@ -713,12 +656,7 @@ impl Primary {
         let metadata =
             slots.map(|slot| MetaKey::CachedReply(node, slot)).chain([MetaKey::Session(node)]);
         let mut edit = Edit::of(metadata.map(Change::RemoveMeta));
-        let (losses, is_unfinalized) =
-            (self.plan_loss(node, &mut edit, env), env.shared.version < Version::V3);
-        if is_unfinalized && session.keeps_orphans && session.open_files.may_have_any() {
-            // A successor of release 0.3 tells an absent node of lost leases only on the files in this entry.
-            edit.changes.push(Change::put_meta(MetaKey::OpenFiles(node), &KnownOpen::default()));
-        }
+        let losses = self.plan_loss(node, &mut edit, env);
         if !self.has_reserve(edit.encode().len(), env) {
             return false;
         }
@@ -727,13 +665,8 @@ impl Primary {
         let ending = self.append(edit, None, env);
         self.commits.set_min_dependency(ending);
         self.sessions.remove(&node);
-        match losses {
-            Some(_) if is_unfinalized => {
-                self.unfinalized.note_lost(node, id);
-                self.losses.note_unrecorded();
-            }
-            Some(losses) => self.announce_loss(losses, env),
-            None => {}
+        if let Some(losses) = losses {
+            self.announce_loss(losses, env);
         }
         self.leases.end_session(id);
         self.end_callbacks(node, env.shared);

@@ -7,7 +7,7 @@
 
 use std::cell::LazyCell;
 
-use emberfs_types::{Call, Errno, Op, PageCacheRole, ProcessId, Recipient, RecoveryTable, Version};
+use emberfs_types::{Call, Errno, Op, PageCacheRole, ProcessId, Recipient, RecoveryTable};
 
 use super::deadlines::Timeout;
 use super::{Pending, Route};
@@ -96,8 +96,7 @@ impl Route {
     /// Cancels a change as a timeout would, but gives the primary until its deadline to reply.
     fn cancel_early(&mut self, request_id: RequestId, shared: &mut Shared) {
         let sent = self.sent.get_mut(&request_id).expect("it was just found");
-        // A primary of version 2 drops a change only with its session.
-        if sent.pending.timeout == Timeout::NotYet && shared.version >= Version::V3 {
+        if sent.pending.timeout == Timeout::NotYet {
             // `EIO` would fence the descriptor, which processes that have lost nothing may share.
             (sent.pending.timeout, sent.refusal) = (Timeout::Cancelled, Errno::EINTR);
             self.cancelled.push(request_id);

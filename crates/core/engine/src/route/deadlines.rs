@@ -15,7 +15,7 @@
 
 use emberfs_types::{
     Arrival, CALL_DEADLINE, Call, CallId, EioCause, Errno, Instant, LATE, Op, Recipient,
-    RecoveryTable, Reply, TIMING, Task, Version,
+    RecoveryTable, Reply, TIMING, Task,
 };
 use std::time::Duration;
 
@@ -202,15 +202,9 @@ impl Route {
                 go_on_alone(pending, shared);
             }
             Timeout::NotYet => {
-                let may_reply = !is_silent && shared.version >= Version::V3;
                 let wait = pending.behind.map_or(TIMING.cancel_wait(), |it| it.cancel_wait(now));
-                pending.deadline = if may_reply { now + wait } else { now };
+                pending.deadline = if is_silent { now } else { now + wait };
                 self.cancel(request_id, &mut sent, shared);
-            }
-            // A primary of version 2 drops a change only with its session.
-            Timeout::Cancelled if shared.version < Version::V3 && is_change(&pending.call.op) => {
-                self.sent.insert(request_id, sent);
-                return self.end_session(writers, shared);
             }
             Timeout::Cancelled => {
                 self.report_unknown_outcome(pending, writers, shared);
@@ -265,7 +259,7 @@ impl Route {
         sent: &Sent,
         shared: &mut Shared,
     ) {
-        if self.is_ready() && shared.version >= Version::V3 {
+        if self.is_ready() {
             let mut request = CallRequest { repeated: true, ..sent.request(request_id) };
             if let Op::Write(write) = &mut request.op {
                 write.data.clear();

@@ -17,7 +17,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{Errno, Instant, Lock, LockOwner, Op, Premise, RecoveryTable, Version};
+use emberfs_types::{Errno, Instant, Lock, LockOwner, Op, Premise, RecoveryTable};
 
 use super::{Pending, Route};
 use crate::Shared;
@@ -54,13 +54,8 @@ impl Probing {
 
 impl Pending {
     /// Marks a wait whose owner's locks another thread can release.
-    pub(super) fn note_shared_owner<L: RecoveryTable>(
-        &mut self,
-        writers: &Writers<L>,
-        shared: &Shared,
-    ) {
+    pub(super) fn note_shared_owner<L: RecoveryTable>(&mut self, writers: &Writers<L>) {
         if let Op::Lock { lock, wait: true } = self.call.op
-            && shared.version >= Version::V4
             && writers.has_other_taker(&self.call, lock.owner)
         {
             self.call.caller.premise = Some(Premise::SharesOwner);

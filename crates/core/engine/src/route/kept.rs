@@ -6,9 +6,7 @@
 //! may rely on a lock. The next daemon sends no call until the primary has dropped the unanswered ones.
 //! So it need not know of anything but the locks.
 
-use emberfs_types::{
-    Arrival, Call, Caller, Epoch, FileId, Lock, LockMode, Op, RecoveryTable, Version,
-};
+use emberfs_types::{Arrival, Call, Caller, Epoch, FileId, Lock, LockMode, Op, RecoveryTable};
 
 use super::barriers::is_change;
 use super::leased_writes::LeasedWrites;
@@ -40,13 +38,13 @@ impl Pending {
 
 impl Route {
     /// This daemon's first request, while the primary may still execute an earlier daemon's.
-    pub(super) fn awaited_drop(&self, shared: &Shared) -> Option<RequestId> {
-        let resumption = self.resumption.as_ref().filter(|_| shared.version >= Version::V4)?;
+    pub(super) fn awaited_drop(&self) -> Option<RequestId> {
+        let resumption = self.resumption.as_ref()?;
         (resumption.dropped_in != Some(self.epoch)).then_some(resumption.first_request)
     }
 
     pub(super) fn ask_for_drop(&self, shared: &mut Shared) {
-        if let Some(first) = self.awaited_drop(shared) {
+        if let Some(first) = self.awaited_drop() {
             self.tell(InSession::DropBefore(first), shared);
         }
     }
@@ -83,9 +81,7 @@ impl Route {
     ) -> Option<KeptSession> {
         // A new primary need not have confirmed it yet, since the next daemon begins by asking for that.
         let id = self.session.id()?;
-        let may_leave_calls = self
-            .pending()
-            .all(|it| shared.version >= Version::V4 && it.may_be_left(&shared.config));
+        let may_leave_calls = self.pending().all(|it| it.may_be_left(&shared.config));
         (may_leave_calls && self.leased.is_empty() && self.cache.len() == 0).then_some(())?;
         let mut locks = writers.locks_to_keep(self.volume)?;
         let lock_files = writers.lock_files_to_keep(self.volume)?;

@@ -135,7 +135,7 @@ impl Route {
     /// Asks for no leases, if this node would only return them. Were it lost before it had, the primary
     /// would have to assume that it had written under them, and fail other nodes' fsyncs.
     pub(super) fn refuse_leases(&self, shared: &mut Shared) {
-        if !shared.config.trusts_clock && shared.version >= emberfs_types::Version::V3 {
+        if !shared.config.trusts_clock {
             self.tell(InSession::WantsNoLeases, shared);
         }
     }

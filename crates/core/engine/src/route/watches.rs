@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use emberfs_types::{
     CALL_DEADLINE, Epoch, FileId, InodeId, Instant, Journal, NodeId, PageCacheRole, RecoveryTable,
-    SharedArea, Version, VolumeId, WatchEvent, WatchStart,
+    SharedArea, VolumeId, WatchEvent, WatchStart,
 };
 
 use super::barriers::is_change;
@@ -164,7 +164,7 @@ impl Route {
         }
         // The session is what finds the next primary.
         self.keep_session(shared);
-        if !self.is_ready() || shared.version < Version::V3 {
+        if !self.is_ready() {
             return;
         }
         let with = (self.primary, self.epoch);

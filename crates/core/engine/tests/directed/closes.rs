@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Errno, Lock, LockMode, LockOwner, Op, PageCacheRole, Reply, Version};
+use emberfs_types::{Errno, Lock, LockMode, LockOwner, Op, PageCacheRole, Reply};
 
 use crate::rig::{B, D, Open, Rig};
 
@@ -21,14 +21,13 @@ fn with_holder_and_rival() -> (Rig, Open, Open) {
 
 #[test]
 fn a_flock_that_overtakes_its_holders_release_is_granted() {
-    overtake_a_release(Version::NEWEST);
-}
-
-/// C17.
-#[test]
-#[should_panic(expected = "the lock has outlasted its close")]
-fn known_bug_a_closed_files_lock_is_refused_until_the_cluster_is_finalized() {
-    overtake_a_release(Version::V2);
+    let (mut rig, holder, rival) = with_holder_and_rival();
+    rig.delay(|_, _, message| message.contains("Unlocked"));
+    rig.begin(holder, Op::Release);
+    let locking = rig.begin(rival, flock(rival));
+    rig.run(Duration::from_millis(50));
+    rig.heal();
+    rig.finish(locking).expect("the lock has outlasted its close");
 }
 
 /// J7.
@@ -40,17 +39,6 @@ fn known_bug_a_closed_files_lock_is_granted_although_its_node_is_slow() {
     rig.begin(holder, Op::Release);
     let locking = rig.begin(rival, flock(rival));
     rig.run(Duration::from_millis(500));
-    rig.heal();
-    rig.finish(locking).expect("the lock has outlasted its close");
-}
-
-fn overtake_a_release(version: Version) {
-    let (mut rig, holder, rival) = with_holder_and_rival();
-    rig.set_version(version);
-    rig.delay(|_, _, message| message.contains("Unlocked"));
-    rig.begin(holder, Op::Release);
-    let locking = rig.begin(rival, flock(rival));
-    rig.run(Duration::from_millis(50));
     rig.heal();
     rig.finish(locking).expect("the lock has outlasted its close");
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Op, PageCacheRole, Reply, Version};
+use emberfs_types::{Op, PageCacheRole, Reply};
 
 use crate::rig::{A, B, C, D, Open, Rig, append, write};
 
@@ -22,17 +22,11 @@ fn outage(rig: &mut Rig, writer: Open) -> Duration {
 }
 
 #[test]
-fn a_daemon_that_is_back_at_once_costs_no_lease_term_once_the_cluster_is_finalized() {
-    for version in [Version::V2, Version::V3] {
-        let mut rig = Rig::new();
-        rig.set_version(version);
-        let writer = rig.create(D);
-        let outage = outage(&mut rig, writer);
-        assert!(
-            if version == Version::V3 { outage < MOMENT } else { outage > LEASE },
-            "{outage:?}"
-        );
-    }
+fn a_daemon_that_is_back_at_once_costs_no_lease_term() {
+    let mut rig = Rig::new();
+    let writer = rig.create(D);
+    let outage = outage(&mut rig, writer);
+    assert!(outage < MOMENT, "{outage:?}");
 }
 
 #[test]

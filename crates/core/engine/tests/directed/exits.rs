@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use emberfs_types::{
     CallId, Errno, FileId, Handle, Lock, LockMode, LockOwner, Name, NodeId, Op, RenameMode, Reply,
-    Version,
 };
 
 use crate::rig::{A, B, C, D, Open, Rig, append, create};
@@ -394,33 +393,6 @@ pub fn run_both(locks: &mut Rig, data: &mut Rig, span: Duration) {
     }
 }
 
-/// The rebooted node cannot know whether a change under that lock is parked in another volume.
-#[test]
-fn at_version_2_a_lock_does_not_pass_early_because_its_holders_machine_has_rebooted() {
-    let mut rig = Rig::new();
-    rig.set_version(Version::V2);
-    let (_, next) = holder_and_next(&mut rig);
-    rig.reboot(D);
-    let visit = rig.begin(process(D, 1000), Op::GetAttr);
-    assert_still_waiting(&mut rig, next, 2 * SECOND + SECOND / 2);
-    rig.finish(visit).expect("the rebooted node is served in time");
-    assert_eq!(rig.finish(next), Ok(Reply::Done));
-}
-
-/// The second daemon finds a recovery table, and is not told that it replaces a lost one.
-#[test]
-fn at_version_2_a_lock_does_not_pass_early_because_its_holders_node_starts_again_after_a_reboot() {
-    let mut rig = Rig::new();
-    rig.set_version(Version::V2);
-    let (_, next) = holder_and_next(&mut rig);
-    rig.reboot(D);
-    rig.restart_after_reboot(D);
-    let visit = rig.begin(process(D, 1000), Op::GetAttr);
-    assert_still_waiting(&mut rig, next, 2 * SECOND + SECOND / 2);
-    rig.finish(visit).expect("the rebooted node is served in time");
-    assert_eq!(rig.finish(next), Ok(Reply::Done));
-}
-
 /// The lock's session expires, so there is no release to hold.
 #[test]
 fn a_change_to_another_volume_is_not_made_after_its_lock_has_been_taken_away() {
@@ -476,28 +448,23 @@ fn a_change_that_is_parked_in_another_volume_outlasts_a_takeover_of_its_lock_but
 
 #[test]
 fn a_session_that_is_given_up_keeps_its_locks_while_a_change_under_them_can_be_made() {
-    for version in [Version::V2, Version::V3] {
-        let mut locks = Rig::new();
-        let mut data = locks.second_shard();
-        locks.set_version(version);
-        data.set_version(version);
-        let (holder, next) = holder_and_next(&mut locks);
-        // Another process's change will time out, which ends the session.
-        locks.end_sessions_at_timeouts();
-        let (_, other) = begin_delayed_append(&mut locks, process(D, 1000));
-        run_both(&mut locks, &mut data, 3 * SECOND);
-        let (writer, change) = begin_delayed_append(&mut data, holder);
-        run_both(&mut locks, &mut data, 3 * SECOND / 2);
-        assert_eq!(locks.answer(other), Some(Err(Errno::EIO)));
-        // Version 3 revokes the change instead of waiting for its deadline.
-        assert_eq!(locks.answer(next).is_none(), version == Version::V2);
-        run_both(&mut locks, &mut data, 3 * SECOND);
-        assert_eq!(locks.answer(next), Some(Ok(Reply::Done)));
-        data.heal();
-        assert_eq!(data.finish(change), Err(Errno::EIO));
-        let reader = data.open(B, writer.file);
-        assert_eq!(contents(&mut data, reader), "");
-    }
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let (holder, next) = holder_and_next(&mut locks);
+    // Another process's change will time out, which ends the session.
+    locks.end_sessions_at_timeouts();
+    let (_, other) = begin_delayed_append(&mut locks, process(D, 1000));
+    run_both(&mut locks, &mut data, 3 * SECOND);
+    let (writer, change) = begin_delayed_append(&mut data, holder);
+    run_both(&mut locks, &mut data, 3 * SECOND / 2);
+    assert_eq!(locks.answer(other), Some(Err(Errno::EIO)));
+    assert!(locks.answer(next).is_some(), "the change has not been revoked");
+    run_both(&mut locks, &mut data, 3 * SECOND);
+    assert_eq!(locks.answer(next), Some(Ok(Reply::Done)));
+    data.heal();
+    assert_eq!(data.finish(change), Err(Errno::EIO));
+    let reader = data.open(B, writer.file);
+    assert_eq!(contents(&mut data, reader), "");
 }
 
 #[test]

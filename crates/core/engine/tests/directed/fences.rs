@@ -1956,9 +1956,9 @@ fn a_stopping_primary_prefers_a_replica_that_has_room() {
 }
 
 /// `D` stops in good order with the primary, and its next daemon has no reason to use the volume.
-fn sync_after_stopping_together(version: emberfs_types::Version) {
+#[test]
+fn no_fsync_fails_after_a_writers_node_has_stopped_with_the_primary() {
     let mut rig = Rig::new();
-    rig.set_version(version);
     let writer = rig.create(D);
     for op in [write("mail"), Op::Sync, Op::Release] {
         rig.call(writer, op).unwrap();
@@ -1967,15 +1967,9 @@ fn sync_after_stopping_together(version: emberfs_types::Version) {
     rig.run(SHORT);
     rig.isolate(&[A]);
     rig.crash(D);
-    rig.set_version(version);
     rig.run(LONG);
     let syncer = rig.open(B, writer.file);
     let first = rig.call(syncer, Op::Sync);
     rig.call(syncer, Op::Sync).unwrap();
     first.expect("an fsync has failed although nothing was lost");
-}
-
-#[test]
-fn no_fsync_fails_after_a_writers_node_has_stopped_with_the_primary() {
-    sync_after_stopping_together(emberfs_types::Version::V2);
 }

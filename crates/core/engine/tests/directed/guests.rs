@@ -356,7 +356,6 @@ fn a_guest_that_was_paused_in_a_lone_pre_vote_claims_nothing_on_the_pre_votes_th
 /// A guest without a copy has synced a write, and is then paused until its session has ended.
 fn with_paused_client(prepare: impl FnOnce(&mut Rig, Open)) -> (Rig, Open) {
     let mut rig = Rig::of_guests();
-    rig.set_version(emberfs_types::Version::V4);
     let open = rig.create(crate::rig::D);
     rig.call(open, append("a")).unwrap();
     rig.call(open, Op::Sync).unwrap();

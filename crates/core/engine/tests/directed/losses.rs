@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use emberfs_types::{Errno, FileId, Lock, LockMode, LockOwner, NodeId, Op, Reply, Version};
+use emberfs_types::{Errno, FileId, Lock, LockMode, LockOwner, NodeId, Op, Reply};
 
 use crate::rig::{A, B, C, D, Open, Rig, write};
 
@@ -386,98 +386,6 @@ fn a_loss_of_more_files_than_it_can_name_is_reported_and_hides_no_later_one() {
         assert_told_once(&mut rig, syncers[0]);
         rig.heal();
         rig.run(LONG);
-    }
-}
-
-/// A cluster that has never been beyond version 2.
-fn unfinalized() -> Rig {
-    let mut rig = Rig::with_map_known_to(&[]);
-    rig.set_version(Version::V2);
-    for node in [A, B, C, D] {
-        rig.tell(node, rig.entry());
-    }
-    rig.run(SHORT * 5);
-    rig
-}
-
-#[test]
-fn no_write_is_leased_until_the_cluster_is_at_version_3() {
-    let mut rig = unfinalized();
-    let writer = rig.create(D);
-    assert!(!gets_lease(&mut rig, writer));
-    rig.set_version(Version::V3);
-    assert!(gets_lease(&mut rig, writer));
-}
-
-#[test]
-fn a_node_that_missed_a_takeover_at_version_2_is_told_before_or_after_the_finalization() {
-    for finalizes_first in [false, true] {
-        let mut rig = unfinalized();
-        let [away, present] = [D, B].map(|node| rig.create(node));
-        rig.isolate(&[D]);
-        rig.run(LONG);
-        rig.isolate(&[A, D]);
-        rig.run(LONG);
-        rig.begin_handing_on();
-        rig.run(LONG);
-        if finalizes_first {
-            rig.set_version(Version::V3);
-        }
-        rig.heal();
-        rig.run(LONG);
-        assert_told_once(&mut rig, away);
-        rig.set_version(Version::V3);
-        rig.run(LONG);
-        for syncer in [away, present] {
-            rig.call(syncer, Op::Sync).expect("it has missed nothing since");
-        }
-    }
-}
-
-/// Lowering the version stands in for a predecessor of release 0.3, which grants write leases at version 2.
-#[test]
-fn a_lease_that_is_lost_with_a_primary_at_version_2_is_reported() {
-    for wait in [SHORT * 35, LONG] {
-        let mut rig = Rig::new();
-        let file = rig.create(A).file;
-        let syncers = [B, B, C].map(|node| rig.open(node, file));
-        let holder = rig.open(D, file);
-        rig.run(LONG);
-        assert!(gets_lease(&mut rig, holder));
-        rig.set_version(Version::V2);
-        rig.isolate(&[A, D]);
-        assert!(write_returns(&mut rig, holder));
-        rig.run(wait);
-        rig.call(syncers[0], write("mid")).unwrap();
-        let later = rig.create(B);
-        for syncer in syncers {
-            assert_told_once(&mut rig, syncer);
-        }
-        rig.call(later, Op::Sync).expect("its file was not open at the takeover");
-    }
-}
-
-#[test]
-fn at_version_2_a_lease_that_was_lost_with_a_primary_is_reported_after_a_handover() {
-    for finalizes_at in [None, Some(0), Some(1)] {
-        let mut rig = Rig::new();
-        let syncer = rig.create(B);
-        let holder = lock_holder(&mut rig, D, syncer.file);
-        rig.set_version(Version::V2);
-        rig.isolate(&[A, D]);
-        assert!(write_returns(&mut rig, holder));
-        rig.run(LONG);
-        for step in 0..2 {
-            if finalizes_at == Some(step) {
-                rig.set_version(Version::V3);
-                rig.run(SHORT * 5);
-            }
-            rig.begin_handing_on();
-            rig.run(LONG);
-        }
-        assert_told_once(&mut rig, syncer);
-        let later = rig.create(B);
-        rig.call(later, Op::Sync).expect("the descriptor is later than the loss");
     }
 }
 

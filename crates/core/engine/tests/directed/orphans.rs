@@ -184,7 +184,6 @@ fn a_change_that_waits_for_room_gets_enospc_before_its_daemon_has_stopped() {
 #[test]
 fn an_open_whose_reply_is_lost_with_a_daemon_does_not_keep_its_file() {
     let mut rig = Rig::new();
-    rig.set_version(emberfs_types::Version::V2);
     let made = rig.create(A);
     rig.call(made, Op::Release).unwrap();
     let [lost, got, other] = [100, 101, 102].map(|it| Open { node: D, handle: Handle(it), ..made });

@@ -1,12 +1,10 @@
 //! A lock passes on only after the volumes in which it was relied on have revoked its tags.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use emberfs_types::{
     Answer, CallId, Errno, FileId, Lock, LockMode, LockOwner, Name, NodeId, Op, PageCacheRole,
-    Placement, Reply, Version, VolumeId,
+    Placement, Reply, VolumeId,
 };
 
 use crate::rig::{A, B, C, D, Open, Rig, create, write};
@@ -484,27 +482,6 @@ fn the_change_of_an_heir_that_dies_before_its_inspection_does_not_outlast_the_lo
     pair.assert_late_call_is_refused(D);
 }
 
-#[test]
-fn at_version_2_a_deadline_stops_a_late_change_and_nothing_new_is_sent() {
-    for (mut locks, first) in [(Rig::new(), write("old")), (Rig::of_guests(), READ)] {
-        let mut data = locks.second_shard();
-        locks.set_version(Version::V2);
-        data.set_version(Version::V2);
-        let mut pair = Pair::of(locks, data, D);
-        let is_new = Rc::new(Cell::new(false));
-        for rig in [&mut pair.locks, &mut pair.data] {
-            let is_new = Rc::clone(&is_new);
-            rig.lose(move |_, _, message| message.contains("Tag") && is_new.replace(true));
-        }
-        pair.call(pair.writer, first).unwrap();
-        pair.locks.isolate(&[D]);
-        pair.data.delay(|from, _, message| from == D && message.contains("Call"));
-        pair.data.begin(pair.writer, write("late"));
-        pair.assert_late_call_is_refused(D);
-        assert!(!is_new.get());
-    }
-}
-
 /// A worker that shares the holder's descriptor sends a change, which is delayed until the lock has been lost.
 fn delay_workers_change(earlier_jobs: u32) {
     let mut pair = Pair::on(D, Rig::new());
@@ -536,96 +513,19 @@ fn a_late_change_ends_with_a_lock_that_was_handed_over_after_its_processs_inspec
     delay_workers_change(20);
 }
 
-/// The cluster is at version 2, and the second volume's copies are guests. The process is on `D`.
-fn unfinalized_guests(mut locks: Rig, trusting: &[NodeId]) -> Pair {
-    let mut data = locks.second_shard_with_guests(trusting);
-    locks.set_version(Version::V2);
-    data.set_version(Version::V2);
+/// The second volume's copies are guests. The process is on `D`.
+fn beside_guests(locks: Rig, trusting: &[NodeId]) -> Pair {
+    let data = locks.second_shard_with_guests(trusting);
     Pair::of(locks, data, D)
 }
 
 #[test]
-fn at_version_2_a_late_change_ends_with_its_lock_although_the_clocks_of_all_copies_stop() {
-    let mut pair = unfinalized_guests(Rig::new(), &[D]);
+fn a_late_change_ends_with_its_lock_although_the_clocks_of_all_copies_stop() {
+    let mut pair = beside_guests(Rig::new(), &[D]);
     pair.data.paused = vec![A, B, C];
     pair.data.begin(pair.writer, write("late"));
     pair.run(MOMENT);
     pair.locks.isolate(&[D]);
     pair.run(EXPIRY);
     pair.assert_late_call_is_refused(D);
-}
-
-#[test]
-fn a_guest_refuses_only_guarded_changes_and_only_until_the_cluster_is_finalized() {
-    let mut pair = unfinalized_guests(Rig::new(), &[D]);
-    let stranger = pair.data.open(B, pair.writer.file);
-    pair.call(stranger, write("old")).unwrap();
-    pair.call(pair.writer, READ).unwrap();
-    let second = Open { pid: pair.holder.pid, ..pair.data.create(D) };
-    assert_eq!(pair.call(second, write("new")), Err(Errno::EIO));
-
-    pair.data.delay(|_, _, message| message.contains("GuardedCall"));
-    let change = pair.data.begin(pair.writer, write("mail"));
-    pair.run(MOMENT);
-    pair.locks.set_version(Version::V3);
-    pair.data.set_version(Version::V3);
-    pair.data.heal();
-    pair.finish(change).unwrap();
-    assert_eq!(pair.contents(), "mail");
-}
-
-#[test]
-fn at_version_2_a_slow_inspection_does_not_get_a_strangers_change_refused() {
-    let mut pair = unfinalized_guests(Rig::of_guests(), &[A, B, C, D]);
-    let stranger = Open { pid: 1000, ..pair.writer };
-    pair.data.uninspectable.push(stranger.pid);
-    let change = pair.data.begin(stranger, write("mail"));
-    pair.run(SECOND);
-    assert_eq!(pair.data.answer(change), None, "it has not waited for the inspection");
-}
-
-#[test]
-fn at_version_2_a_late_read_ends_with_its_lock_although_all_clocks_stop() {
-    let mut pair = unfinalized_guests(Rig::of_guests(), &[D]);
-    pair.call(pair.writer, READ).unwrap();
-    let next = pair.data.open(B, pair.writer.file);
-    pair.data.delay(|from, _, message| from == D && message.contains("Call"));
-    let read = pair.data.begin(pair.writer, READ);
-    pair.run(MOMENT);
-    (pair.locks.paused, pair.data.paused) = (vec![D], vec![A, B, C, D]);
-    pair.run(EXPIRY + SECOND);
-    assert!(pair.rival_gets_lock());
-    pair.data.paused = vec![D];
-    pair.data.begin(next, write("next"));
-    pair.run(MOMENT);
-    pair.data.heal();
-    pair.run(MOMENT);
-    (pair.locks.paused, pair.data.paused) = Default::default();
-    let is_new = matches!(pair.finish(read), Ok(Reply::Data(data)) if !data.is_empty());
-    assert!(!is_new, "the next holder's write has been read under the lock");
-}
-
-#[test]
-fn at_version_2_a_held_read_does_not_wait_for_a_periodic_renewal() {
-    let mut pair = unfinalized_guests(Rig::of_guests(), &[D]);
-    for phase in 0..300 {
-        pair.run(Duration::from_millis(phase % 7));
-        let began = pair.data.now();
-        pair.call(pair.writer, READ).unwrap();
-        assert!(pair.data.now() - began < MOMENT, "{:?}", pair.data.now() - began);
-    }
-}
-
-#[test]
-fn a_change_that_is_on_its_way_as_the_cluster_is_finalized_is_made() {
-    let mut pair = Pair::on(D, Rig::new());
-    pair.locks.set_version(Version::V2);
-    pair.data.set_version(Version::V2);
-    pair.run(SECOND);
-    pair.data.lose(|_, _, message| message.contains("GuardedCall"));
-    let change = pair.data.begin(pair.writer, write("mail"));
-    pair.locks.set_version(Version::V3);
-    pair.data.set_version(Version::V3);
-    pair.finish(change).unwrap();
-    assert_eq!(pair.contents(), "mail");
 }

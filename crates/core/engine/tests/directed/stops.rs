@@ -27,7 +27,7 @@ fn a_volume_goes_at_once_to_the_replica_that_is_not_stopping() {
 
 #[test]
 fn a_successor_that_begins_to_stop_during_a_handover_does_not_get_the_volume() {
-    for version in [Version::V2, Version::V3] {
+    for version in [Version::OLDEST_RUNNABLE, Version::NEWEST] {
         for (stopping, staying) in [(B, C), (C, B)] {
             let mut rig = Rig::new();
             rig.set_version(version);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Errno, FileId, Lock, LockMode, LockOwner, Name, Op, PageCacheRole, Reply, Task, Version,
+    Errno, FileId, Lock, LockMode, LockOwner, Name, Op, PageCacheRole, Reply, Task,
 };
 
 use crate::rig::{A, B, C, D, Open, Rig, create, write};
@@ -59,18 +59,6 @@ fn a_write_that_its_primary_has_dropped_fences_only_its_descriptor() {
         rig.call(open, write("next")).unwrap();
         assert_contents(&mut rig, open.file, "next");
     }
-}
-
-/// C17. Version 2 has no message that cancels one call, so the whole session ends.
-#[test]
-#[should_panic(expected = "the bystander has been fenced")]
-fn known_bug_a_timeout_fences_other_lock_holders_until_the_cluster_is_finalized() {
-    let mut rig = Rig::new();
-    rig.set_version(Version::V2);
-    beside_a_bystander(rig, |rig, open| {
-        lose(rig, "Call(");
-        assert_eq!(rig.call(open, write("late")), Err(Errno::EIO));
-    });
 }
 
 #[test]

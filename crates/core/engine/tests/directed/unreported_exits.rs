@@ -316,23 +316,6 @@ fn a_dead_processs_unlink_does_not_remove_what_is_later_moved_to_that_name() {
     assert!(matches!(found, Ok(Reply::Found(file, _)) if file == new.file), "{found:?}");
 }
 
-#[test]
-fn at_version_2_a_repair_waits_for_the_dead_processs_write() {
-    let mut rig = Rig::new();
-    rig.set_version(emberfs_types::Version::V2);
-    let killed = rig.create(D);
-    let (next, probe) = (rig.open(D, killed.file), rig.use_library(killed));
-    rig.delay(|_, _, message| message.contains("late"));
-    rig.begin(killed, write("late"));
-    probe.exit();
-    let repair = rig.begin(next, write("repair"));
-    rig.run(SECOND);
-    rig.heal();
-    rig.run(SECOND);
-    rig.finish(repair).unwrap();
-    assert_eq!(rig.call(next, Op::Read { offset: 0, len: 6 }), Ok(Reply::Data("repair".into())));
-}
-
 /// A process is killed while its write is on its way, and another machine then rewrites the file with no lock.
 fn rewrite_elsewhere(len: usize, has_guard: bool) {
     let mut rig = Rig::new();

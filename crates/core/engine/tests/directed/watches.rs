@@ -5,7 +5,7 @@ use std::time::Duration;
 use emberfs_types::PageCacheRole::{Cached, Uncached};
 use emberfs_types::{
     Create, Errno, FileId, InodeId, Kind, Name, NodeId, Op, Place, RenameMode, Reply, Subject,
-    Version, WatchEvent,
+    WatchEvent,
 };
 
 use crate::rig::{A, B, C, D, Open, Rig, create, write};
@@ -241,12 +241,16 @@ fn a_directory_hears_of_a_file_that_has_lost_its_latest_name() {
 }
 
 #[test]
-fn a_large_directory_hears_of_files_that_are_older_than_hints() {
+fn a_large_directory_hears_of_files_that_have_no_hints() {
     let rig = &mut Rig::large();
-    rig.set_version(Version::V2);
     let top = Open { file: FileId::ROOT, ..rig.create(D) };
     let files: Vec<_> = (0..1000).map(|it| make(rig, top, &format!("m{it}"))).collect();
-    rig.set_version(Version::V3);
+    // A hint leads to a file's latest name, and goes with it.
+    for file in &files {
+        let name = place("link").name;
+        rig.call(top, Op::Link { name: name.clone(), target: file.file.inode }).unwrap();
+        rig.call(top, Op::Remove { name, directory: false }).unwrap();
+    }
     let Ok(Reply::Found(_, inode)) = rig.call(top, Op::Lookup(place("m0").name)) else { panic!() };
     assert_eq!(inode.name_hint(), None);
     watch_top(rig, D, D);
@@ -400,18 +404,6 @@ fn a_kernels_change_whose_answer_is_lost_with_its_session_gives_a_rescan() {
     rig.lose(|_, to, text| to == D && text.contains("CallReply"));
     rig.run(10 * A_WHILE);
     assert!(matches!(heard(rig, D)[..], [WatchEvent::Rescan { .. }]));
-}
-
-#[test]
-fn nothing_is_sent_before_version_3() {
-    let rig = &mut Rig::new();
-    rig.set_version(Version::V2);
-    rig.lose(|_, _, text| text.contains("Watch") && panic!("{text}"));
-    let top = watch_top(rig, D, A);
-    make(rig, top, "before");
-    rig.heal();
-    rig.set_version(Version::V3);
-    assert_eq!(heard(rig, D), [URGENT]);
 }
 
 #[test]

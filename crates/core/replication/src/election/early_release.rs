@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Epoch, Instant, LEASE_TERM, NodeId, Version};
+use emberfs_types::{Epoch, Instant, LEASE_TERM, NodeId};
 
 use super::heartbeat::Promise;
 use crate::context::Cx;
@@ -64,7 +64,7 @@ impl VolumeCopy {
             self.early_release.own = None;
             return Instant::NEVER;
         }
-        if cx.version < Version::V3 || self.map.entry().primary != cx.config.node {
+        if self.map.entry().primary != cx.config.node {
             return Instant::NEVER;
         }
         if cx.now >= self.early_release.announce_at {

@@ -38,8 +38,6 @@ pub(crate) struct Link {
     pub heard: Option<Instant>,
     /// When the peer sent its latest heartbeat, by the peer's clock.
     pub echo: Option<Instant>,
-    /// By how many nanoseconds at most the peer's clock is ahead of ours, with the skipped time added.
-    pub lead_max: Option<i128>,
     /// When the peer last answered one of our heartbeats.
     pub answered: Option<Instant>,
     pub health: Health,

@@ -1,6 +1,6 @@
 //! Takes the operator's orders: handovers, replacements, removals and accepted losses.
 
-use emberfs_types::{Instant, Journal, NodeId, Placement, Position, Version, VolumeId};
+use emberfs_types::{Instant, Journal, NodeId, Placement, Position, VolumeId};
 
 use super::Replicator;
 use crate::Refusal;
@@ -54,10 +54,8 @@ impl<J: Journal> Replicator<J> {
     pub fn begin_stopping(&mut self, now: Instant) -> Vec<(VolumeId, NodeId)> {
         self.cx.set_time(now);
         self.cx.is_stopping = true;
-        if self.cx.version >= Version::V3 {
-            for node in self.cx.links.keys().copied().collect::<Vec<_>>() {
-                self.cx.send_body(node, Body::Stopping);
-            }
+        for node in self.cx.links.keys().copied().collect::<Vec<_>>() {
+            self.cx.send_body(node, Body::Stopping);
         }
         let successor = |copy: &VolumeCopy| {
             let Role::Leading(leading) = copy.term.role() else { return None };

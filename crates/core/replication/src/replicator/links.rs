@@ -1,11 +1,9 @@
 //! Takes the messages of other nodes, and keeps in touch with them: heartbeats, promises and confirmations.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use emberfs_types::{
-    Incarnation, Instant, Journal, LeaseTerm, MapRequest, NodeId, ServerId, SpaceLevel, Version,
-    VolumeId,
+    Incarnation, Instant, Journal, LeaseTerm, MapRequest, NodeId, ServerId, SpaceLevel, VolumeId,
 };
 
 use super::Replicator;
@@ -58,9 +56,9 @@ impl<J: Journal> Replicator<J> {
                 self.cx.send_body(from, Body::Confirmed(promises, self.cx.now));
             }
             _ if !is_for_me => {}
-            Body::Promises(promises) => self.handle_promises(from, promises),
-            Body::PromisesAt(promises, answered) | Body::Confirmed(promises, answered) => {
-                self.compare_clocks(from, promises.asked, answered);
+            Body::Promises(promises)
+            | Body::PromisesAt(promises, _)
+            | Body::Confirmed(promises, _) => {
                 self.handle_promises(from, promises);
             }
             Body::Stopping => {
@@ -114,7 +112,7 @@ impl<J: Journal> Replicator<J> {
         self.cx.former_servers.get(&node) == Some(&incarnation.server())
     }
 
-    /// Sets the term for which this node's primaries ask for promises. Any but the longest needs version 3.
+    /// Sets the term for which this node's primaries ask for promises.
     pub fn set_lease_term(&mut self, term: LeaseTerm) {
         if std::mem::replace(&mut self.cx.lease_term, term) != term {
             self.cx.lease_term_since = self.confirmations.next_ticket().0;
@@ -148,24 +146,6 @@ impl<J: Journal> Replicator<J> {
                 })
         });
         Promises { asked: heartbeat.sent, given: heartbeat.leads }
-    }
-
-    /// Notes what a peer's clock read between `asked` and now. If it has gained on this node's clock by
-    /// more than the messages' delays can explain, this node's clock has stood still.
-    fn compare_clocks(&mut self, peer: NodeId, asked: Instant, answered: Instant) {
-        let cx = &mut self.cx;
-        let Some(link) = cx.links.get_mut(&peer).filter(|_| !cx.trusts_clock) else { return };
-        let lead = |ours: Instant| i128::from(answered.0) - i128::from(ours.0);
-        let missed = link.lead_max.map_or(0, |most| lead(cx.now + cx.skipped) - most);
-        cx.skipped += Duration::from_nanos(u64::try_from(missed).unwrap_or(0));
-        let most = lead(asked + cx.skipped);
-        link.lead_max = Some(link.lead_max.map_or(most, |earlier| earlier.min(most)));
-    }
-
-    /// How much time this node's clock has skipped in pauses, as far as its peers' clocks show. It
-    /// includes any pause before a [ticket](Self::take_ticket) that has been confirmed.
-    pub const fn skipped_time(&self) -> Duration {
-        self.cx.skipped
     }
 
     fn look_up(&mut self, volume: VolumeId) {
@@ -251,8 +231,8 @@ impl<J: Journal> Replicator<J> {
     /// Sends an extra heartbeat to each replica that is due to be asked about some ticket. Returns when the next is.
     pub(super) fn ask_for_confirmations(&mut self) -> Instant {
         let lazy_until = self.confirmations.hurry(self.cx.now);
-        let may_follow_records = self.cx.version >= Version::V3
-            && self.confirmations.wanted.keys().all(|&it| self.uncommitted(it) <= QUEUE_MAX);
+        let may_follow_records =
+            self.confirmations.wanted.keys().all(|&it| self.uncommitted(it) <= QUEUE_MAX);
         let Self { copies, confirmations, cx, .. } = self;
         confirmations.wanted.retain(|&volume, &mut ticket| {
             let Some(leading) = copies.all.get(&volume).and_then(VolumeCopy::serving) else {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use emberfs_types::{Chunk, ExportId, Index, Instant, NodeId, ShardId, StoreJob, Version, Wanted};
+use emberfs_types::{Chunk, ExportId, Index, Instant, NodeId, ShardId, StoreJob};
 
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
@@ -141,11 +141,7 @@ impl VolumeCopy {
         self.exports.forget(cx, importer);
         let id = ExportId::new(ShardId::of(self.volume), cx.serial());
         cx.exports.insert(id, self.volume);
-        let wanted = Wanted {
-            takes_names: cx.version >= Version::V3,
-            takes_doubts: cx.version >= Version::V4,
-            ..fetch.wanted
-        };
+        let wanted = fetch.wanted;
         cx.store(StoreJob::BeginExport(id, self.volume, wanted));
         if let Some(known) = known_packs {
             cx.store(StoreJob::SeedExport(id, known));

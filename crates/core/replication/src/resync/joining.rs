@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Index, Instant, NodeId, StoredCopy, Version};
+use emberfs_types::{Index, Instant, NodeId, StoredCopy};
 
 use crate::Rebuild;
 use crate::context::Cx;
@@ -107,10 +107,8 @@ impl VolumeCopy {
         if self.imports.joining.is_none() {
             return Instant::NEVER;
         }
-        let is_over = cx.version < Version::V3
-            || self.is_member(cx)
-            || self.members.current().is_removed()
-            || self.has_diverged();
+        let is_over =
+            self.is_member(cx) || self.members.current().is_removed() || self.has_diverged();
         let has_left = self.has_left(cx);
         self.imports.joining.take_if(|it| is_over || cx.now - it.last_chunk >= KEPT_FOR);
         let Some(joining) = &mut self.imports.joining else { return Instant::NEVER };

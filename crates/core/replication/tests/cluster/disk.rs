@@ -358,7 +358,6 @@ impl FakeStore {
             damaged,
             body: body.into(),
             is_loss_accepted: false,
-            is_all_doubtful: false,
         };
         vec![StoreEvent::Exported(id, chunk)]
     }

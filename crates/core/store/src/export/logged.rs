@@ -28,7 +28,7 @@ impl<S: View> Export<S> {
             volume: self.volume,
             since: self.since,
             through,
-            has_names: self.takes_names && !self.removals_only,
+            has_names: !self.removals_only,
         };
         Found::Pending(Search::new(scope, InodeId(0)))
     }
@@ -92,7 +92,7 @@ impl<S: View> Export<S> {
                     window.finish(id);
                     continue;
                 }
-                (Some(row), _) if row.inode.kind == Kind::Directory && self.takes_names => {
+                (Some(row), _) if row.inode.kind == Kind::Directory => {
                     (self.names(window, id, row, budget)?, false)
                 }
                 (Some(row), _) if row.inode.kind == Kind::Directory => {

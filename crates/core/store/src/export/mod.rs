@@ -78,8 +78,6 @@ impl<S: View> Exports<S> {
             volume,
             since: wanted.since,
             removals_only: wanted.removals_only,
-            takes_names: wanted.takes_names,
-            takes_doubts: wanted.takes_doubts,
             resume: wanted.resume.filter(|_| !wanted.removals_only),
             place: Cursor::default(),
             found: None,
@@ -136,8 +134,6 @@ struct Export<S> {
     volume: VolumeId,
     since: Index,
     removals_only: bool,
-    takes_names: bool,
-    takes_doubts: bool,
     /// As in [`Wanted`]. It only spares rows and bytes. Whether the importer may keep what is damaged
     /// here is still judged by `since`, which errs on the safe side.
     resume: Option<ResumePoint>,
@@ -190,7 +186,7 @@ impl<S: View> Export<S> {
         }
 
         if self.removals_only && self.place.inode == END {
-            let (damaged, body, is_loss_accepted, is_all_doubtful) = Default::default();
+            let (damaged, body, is_loss_accepted) = Default::default();
             let snapshot = copy.digested;
             return Ok(Some(Chunk {
                 snapshot,
@@ -199,7 +195,6 @@ impl<S: View> Export<S> {
                 damaged,
                 body,
                 is_loss_accepted,
-                is_all_doubtful,
             }));
         }
 
@@ -241,7 +236,7 @@ impl<S: View> Export<S> {
             follows: self.previous,
             unread,
             older,
-            doubtful: if self.takes_doubts { doubtful } else { KeyRanges::default() },
+            doubtful,
             progress: self.resume.map(|point| Progress {
                 resumed: (point != ResumePoint::default()).then_some(point),
                 reached: (self.place.inode, self.place.offset),

@@ -28,8 +28,6 @@ use crate::core::wire::Control;
 /// How long a request to locate a volume waits for the map, before it is answered from the cache.
 const MAP_TIMEOUT: Duration = Duration::from_millis(400);
 
-const NOT_FINALIZED: &str = "this needs a later protocol version; run `emberfs finalize` first";
-
 /// Requests to locate volumes that have no copy on this node. The node is not notified of their
 /// takeovers, so it must read the map.
 #[derive(Default)]
@@ -63,12 +61,10 @@ impl Lookups {
 impl Coordinator {
     pub(super) fn administer(&mut self, request: Request, reply: SyncSender<Outcome>) {
         let (me, mailboxes) = (self.about.config.node, &self.common.mailboxes);
-        let version = self.common.version.get();
         let outcome = match request {
             Request::CheckDown(node) => return self.begin_probe(node, false, reply),
             Request::GiveUp(node) => return self.begin_probe(node, true, reply),
             Request::Locate(path) => return self.locate(&path, reply),
-            Request::VolumeAdmin(_, op) if op.since() > version => Err(NOT_FINALIZED.into()),
             Request::RemoveVolume(volume, nodes) => {
                 Ok(Response::Unconfirmed(self.order_removal(volume, nodes)))
             }
@@ -121,9 +117,6 @@ impl Coordinator {
                 self.send(to, Control::Backup(message));
                 Ok(Response::Done)
             }
-            Request::Usage(to, _) if to != self.about.config.node && version < Version::V3 => {
-                Err(NOT_FINALIZED.into())
-            }
             Request::Usage(to, query) => {
                 self.send(to, Control::WantsUsage(query));
                 Ok(self.usage_scans.take_reply(query.id).map_or(Response::Done, Response::Usage))
@@ -157,7 +150,6 @@ impl Coordinator {
 
     fn order_disks(&mut self, order: DiskOrder) -> Result<(), String> {
         match order {
-            DiskOrder::Age if self.common.version.get() < Version::V3 => Err(NOT_FINALIZED.into()),
             // Until then the packs may be all that is left of something, under an index that is set aside.
             DiskOrder::Clean(_) if self.status().health() != Health::Healthy => {
                 Err("unknown packs are kept until this node is healthy: see `emberfs status`"

@@ -10,8 +10,7 @@ use emberfs_replication::VolumeStatus;
 use emberfs_replication::WaitingFor;
 use emberfs_shm::now;
 use emberfs_types::{
-    Instant, LeaseTerm, MapRequest, Member, MemberState, NodeId, Placement, ShardId, Version,
-    VolumeId,
+    Instant, LeaseTerm, MapRequest, Member, MemberState, NodeId, Placement, ShardId, VolumeId,
 };
 use tracing::{debug, info};
 
@@ -180,10 +179,7 @@ impl Coordinator {
 
     /// Without the map, only its peers can tell this node that one which it bars has withdrawn its give-up.
     pub(super) fn ask_for_withdrawals(&mut self, now: Instant) {
-        if now < self.members.ask_peers_at
-            || !self.map.is_down()
-            || self.common.version.get() < Version::V4
-        {
+        if now < self.members.ask_peers_at || !self.map.is_down() {
             return;
         }
         self.members.ask_peers_at = now + REREAD_INTERVAL;
@@ -231,8 +227,7 @@ impl Coordinator {
     }
 
     fn may_level(&self) -> bool {
-        self.common.version.get() >= Version::V3
-            && self.stop_order.is_none()
+        self.stop_order.is_none()
             && self.stopping.is_none()
             && !self.map.is_down()
             && !self.map.refuses_writes()

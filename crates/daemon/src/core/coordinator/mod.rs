@@ -171,9 +171,7 @@ impl Coordinator {
             if self.map.is_superseded() {
                 self.common.mailboxes.worker(0).post(Order::Fail(Error::Superseded));
             }
-            if self.common.version.get() >= emberfs_types::Version::V3 {
-                self.common.store.cold().allow_packs();
-            }
+            self.common.store.cold().allow_packs();
             for notice in self.inbox.take().collect::<Vec<_>>() {
                 self.handle(notice);
             }

@@ -17,7 +17,7 @@ use emberfs_replication::VolumeStatus;
 use emberfs_shm::now;
 use emberfs_types::{
     AdminOp, Epoch, Event, FileId, Instant, JunctionStage, MapEvent, MapRequest, NodeId, Ownership,
-    Placement, Reply, ShardId, Version, VolumeId,
+    Placement, Reply, ShardId, VolumeId,
 };
 use rand::seq::SliceRandom;
 
@@ -195,9 +195,7 @@ impl Coordinator {
             let failed = || Input::Event(Event::Map(MapEvent::Failed(old.volume)));
             return self.common.mailboxes.broadcast(failed);
         }
-        if self.common.version.get() >= Version::V3 {
-            self.map.allow_batched_swaps();
-        }
+        self.map.allow_batched_swaps();
         self.map.submit(request);
     }
 

@@ -11,7 +11,7 @@ use emberfs_shm::now;
 use emberfs_shm_server::{Intercepted, Loss, Output, Server};
 use emberfs_types::{
     Answer, Call, CallId, EioCause, Errno, FileId, Instant, Invalidation, LockMode, Op,
-    PageCacheRole, ProcessId, ShardId, Version, VolumeId,
+    PageCacheRole, ProcessId, ShardId, VolumeId,
 };
 
 use super::volume_admin::VolumeAdmin;
@@ -93,12 +93,8 @@ impl Shard {
     /// There are none if the next daemon could drop a lock without fencing its holder.
     pub(in crate::core) fn kept_sessions(&mut self) -> Option<Vec<emberfs_engine::KeptSession>> {
         self.engine.confine_fences();
-        // Until version 3 the next daemon may be of release 0.3, which cannot read our records of upgrades.
-        let may_go_back = self.common.version.get() < Version::V3;
-        let is_at_risk = (may_go_back && self.library.upgrading().any(|(it, _)| self.engine.is_lock_holder(it)))
-            // The kernel repeats its unanswered requests. Nobody would repeat the library's close.
-            || !self.library.has_handed_on_all()
-            || self.admission.holds_any();
+        // The kernel repeats its unanswered requests. Nobody would repeat the library's close.
+        let is_at_risk = !self.library.has_handed_on_all() || self.admission.holds_any();
         let kept = self.engine.kept_sessions()?;
         Some(if is_at_risk { Vec::new() } else { kept })
     }

@@ -32,7 +32,7 @@ use emberfs_shm::now;
 use emberfs_shm_server::{Server, Tree};
 use emberfs_types::{
     Call, CallId, Event, Instant, Invalidation, Journal, JournalMark, NodeId, PageCacheRole,
-    ProcessId, ShardId, StoreJob, Timestamp, Version,
+    ProcessId, ShardId, StoreJob, Timestamp,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -509,7 +509,7 @@ impl Shard {
             let input = Input::SendHeartbeat(to, self.id, message.into());
             return self.common.mailboxes.shard(ShardId::FIRST).post(input);
         }
-        if message.is_chunk() && self.common.version.get() >= Version::V3 {
+        if message.is_chunk() {
             return self.bulk.send(to, message);
         }
         let bypasses_data = message.is_ack() && self.net.is_receiving_bulk(to, self.now);

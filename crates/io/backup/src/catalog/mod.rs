@@ -77,8 +77,7 @@ fn update(storage: &Storage, name: &str, wanted: impl Fn(&Lines) -> Result<Lines
 }
 
 impl Repository {
-    /// Has a complete backup be missed even if its receipt is lost too. This needs a cluster at version 4,
-    /// since the `prune` of an earlier release would then look like such a loss.
+    /// Has a complete backup be missed even if its receipt is lost too.
     pub fn enter_as_done(&self, backup: &Summary) -> Result<()> {
         let name = self.volume(backup.origin.path.as_bytes()).catalog_name();
         let line = [format!("{DONE}{}", backup.id)].into();

@@ -229,25 +229,6 @@ impl LockHolders {
         locked.filter(|&it| it != volume).map(until).min().unwrap_or(Instant::NEVER)
     }
 
-    /// At version 2: whether each of the guard's sessions has had a renewal answered that was sent after some time.
-    /// If not, their next renewals wake the `waiting` volume, and this fails with those that have yet to be asked for one.
-    pub fn await_renewals(
-        &self,
-        guard: &Guard,
-        after: Instant,
-        waiting: VolumeId,
-    ) -> Result<(), Vec<VolumeId>> {
-        let mut table = self.lock();
-        let volumes = guard.sessions.iter().map(|it| it.0);
-        let mut stale: Vec<_> =
-            volumes.filter(|it| table.renewed.get(it).copied() <= Some(after)).collect();
-        if stale.is_empty() {
-            return Ok(());
-        }
-        stale.retain(|&volume| table.awaited_by.entry(volume).or_default().insert(waiting));
-        Err(stale)
-    }
-
     /// Whether the guard's process or a lender has lost a lock since the guard was made.
     pub fn has_lost(&self, guard: &Guard) -> bool {
         self.read().has_lost(guard)
@@ -340,23 +321,5 @@ impl LockHolders {
         if let Some(tags) = self.lock().tags.get_mut(&tag.volume) {
             tags.doubted.remove(&tag.note);
         }
-    }
-
-    /// At version 2: as [`Self::held_until`], and none of the guard's sessions is replaced before that time.
-    /// Fails with the volumes whose sessions have had no renewal answered that was sent `since` some time.
-    pub fn promise(&self, guard: &Guard, since: Option<Instant>) -> Result<Instant, Vec<VolumeId>> {
-        let mut table = self.lock();
-        let volumes = guard.sessions.iter().map(|it| it.0);
-        let stale: Vec<_> =
-            volumes.clone().filter(|it| table.renewed.get(it).copied() < since).collect();
-        if !stale.is_empty() {
-            return Err(stale);
-        }
-        let until = table.held_until(guard);
-        for volume in volumes {
-            let promised = table.promised.entry(volume).or_default();
-            *promised = until.max(*promised);
-        }
-        Ok(until)
     }
 }

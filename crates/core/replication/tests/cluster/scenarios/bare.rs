@@ -1,9 +1,9 @@
 //! Copies that cannot reach their slow disks.
 
-use emberfs_types::{Epoch, Event, Fetch, InodeId, LEASE_TERM, NodeId, Query, StoreEvent, Version};
+use emberfs_types::{Epoch, Event, Fetch, InodeId, LEASE_TERM, NodeId, Query, StoreEvent};
 
 use super::{
-    V, expect_identical_copies, expect_primary, longest_stall, running_at, running_with, status,
+    V, expect_identical_copies, expect_primary, longest_stall, running, running_with, status,
 };
 use crate::world::{A, B, C, D, Setup, World, ms};
 
@@ -54,7 +54,7 @@ fn three_bare_copies_stay_as_they_are_until_one_disk_returns() {
 fn replicas_know_that_their_primary_is_bare_for_as_long_as_it_is() {
     let told = |world: &World| [B, C].map(|node| status(world, node).primary_bare);
     for returning in [A, B] {
-        let mut world = running_at(Version::V3);
+        let mut world = running();
         for node in [C, B, A] {
             assert_eq!(told(&world), [false; 2]);
             world.set_bare(node, V, true);

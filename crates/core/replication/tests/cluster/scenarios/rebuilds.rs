@@ -1,8 +1,8 @@
 //! Rebuilds that are interrupted.
 
-use emberfs_types::{Event, NodeId, StoreEvent, Version};
+use emberfs_types::{Event, NodeId, StoreEvent};
 
-use super::{V, expect_primary, running_at, status};
+use super::{V, expect_primary, running, status};
 use crate::world::{A, B, C, D, World, ms};
 
 fn replace(world: &mut World, primary: NodeId) {
@@ -14,7 +14,7 @@ fn finish(world: &mut World) {
 }
 
 fn begun() -> World {
-    let mut world = running_at(Version::V3);
+    let mut world = running();
     world.run(ms(60_000));
     world.write_interval = None;
     world.node(D).job_time = ms(20);

@@ -263,7 +263,6 @@ fn an_accepted_loss_passes_over_a_copy_that_cannot_be_read() {
     // The other two are empty, or have marks and are far behind.
     for are_empty in [true, false] {
         let mut world = World::unstarted(1, Setup::default());
-        world.version = emberfs_types::Version::V2;
         world.each(World::start);
         world.run(ms(1000));
         let images = [A, B].map(|node| world.image(node));
@@ -596,7 +595,7 @@ fn a_copy_on_another_server_than_the_map_names_confirms_nothing() {
 
 #[test]
 fn a_former_member_that_has_nothing_of_an_accepted_loss_frees_its_copy() {
-    let mut world = super::running_at(emberfs_types::Version::V2);
+    let mut world = running();
     world.crash(C);
     world.act(A, |core, now| core.replace_copy(now, V, C, crate::world::D)).unwrap().unwrap();
     world.run_until(ms(10_000), |world| !world.map[&V].copies.contains(&C)).unwrap();
@@ -646,7 +645,7 @@ fn known_bug_a_former_primary_with_uncommitted_records_frees_its_journal_in_an_i
 #[test]
 fn a_former_primary_with_no_shared_area_keeps_the_last_copy_of_committed_records() {
     use crate::world::D;
-    let mut world = super::running_at(emberfs_types::Version::V2);
+    let mut world = running();
     world.run(ms(5000));
     let images = [B, C].map(|node| world.image(node));
     world.run(ms(100));
@@ -680,7 +679,7 @@ fn a_former_primary_with_no_shared_area_keeps_the_last_copy_of_committed_records
 }
 
 fn expect_former_primary_to_free_its_journal(after_crash: fn(&mut World)) {
-    let mut world = super::running_at(emberfs_types::Version::V2);
+    let mut world = running();
     world.run(ms(5000));
     world.isolate(A);
     world.run(ms(100));

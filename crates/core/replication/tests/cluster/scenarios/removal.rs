@@ -1,17 +1,9 @@
 //! Removing a volume, and entries of the map that only pretend to.
 
-use emberfs_types::{Epoch, Journal, LEASE_TERM, MembershipVersion, NodeId, Placement, Version};
+use emberfs_types::{Epoch, Journal, LEASE_TERM, MembershipVersion, NodeId, Placement};
 
-use super::{V, expect_identical_copies, expect_primary};
-use crate::world::{A, B, C, D, E, FOUNDERS, Setup, World, ms};
-
-fn running() -> World {
-    let mut world = World::unstarted(1, Setup::default());
-    world.version = Version::V2;
-    world.each(World::start);
-    world.run(ms(1000));
-    world
-}
+use super::{V, expect_identical_copies, expect_primary, running};
+use crate::world::{A, B, C, D, E, FOUNDERS, World, ms};
 
 /// Writes a removal to the map alone, with another path.
 fn forge_removal(world: &mut World, epoch: u64) {

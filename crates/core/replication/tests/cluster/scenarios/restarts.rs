@@ -1,8 +1,8 @@
 //! Daemons that restart while their supervisors keep the restart proof (R13).
 
-use emberfs_types::{LEASE_TERM, Version};
+use emberfs_types::LEASE_TERM;
 
-use super::{V, expect_identical_copies, expect_primary, longest_stall, running_at, status};
+use super::{V, expect_identical_copies, expect_primary, longest_stall, running, status};
 use crate::world::{A, B, C, World, ms};
 
 #[track_caller]
@@ -13,7 +13,7 @@ fn expect_no_primary(world: &mut World) {
 #[test]
 fn daemons_that_restart_beside_a_dead_node_cost_one_term() {
     for victims in [&[A][..], &[B], &[A, B]] {
-        let mut world = running_at(Version::V2);
+        let mut world = running();
         world.crash(C);
         for pause in [ms(0), ms(5000), ms(0)] {
             world.run(pause);
@@ -33,7 +33,7 @@ fn daemons_that_restart_beside_a_dead_node_cost_one_term() {
 
 #[test]
 fn a_restarted_daemon_follows_its_primary_while_the_map_is_down() {
-    let mut world = running_at(Version::V2);
+    let mut world = running();
     world.is_map_down = true;
     world.crash(C);
     world.kill_daemon(B);
@@ -46,7 +46,7 @@ fn a_restarted_daemon_follows_its_primary_while_the_map_is_down() {
 
 #[test]
 fn a_copy_that_had_not_caught_up_gains_nothing_by_a_restart() {
-    let mut world = running_at(Version::V2);
+    let mut world = running();
     let old = world.image(B);
     world.isolate(C);
     world.run(ms(500));
@@ -62,7 +62,7 @@ fn a_copy_that_had_not_caught_up_gains_nothing_by_a_restart() {
 
 #[test]
 fn a_shared_area_that_has_gone_back_voids_the_proof() {
-    let mut world = running_at(Version::V2);
+    let mut world = running();
     world.run(ms(5000));
     let old = world.image(B).store;
     world.isolate(C);
@@ -79,7 +79,7 @@ fn a_shared_area_that_has_gone_back_voids_the_proof() {
 /// The journal notes a checkpoint only later, so here nothing but the proof knows of it.
 #[test]
 fn a_shared_area_that_has_lost_what_bypassed_the_journal_voids_the_proof() {
-    let mut world = running_at(Version::V2);
+    let mut world = running();
     world.write_interval = None;
     world.run(ms(10_000));
     let (old, known) = (world.image(B), status(&world, A).committed);

@@ -3,7 +3,7 @@
 use emberfs_replication::{RoleName, WaitingFor};
 use emberfs_types::{LEASE_TERM, NodeId, Placement};
 
-use super::{V, expect_identical_copies, expect_primary, running, running_at, status};
+use super::{V, expect_identical_copies, expect_primary, running, status};
 use crate::oracle::Oracle;
 use crate::world::{A, B, C, D, E, FOUNDERS, NODES, Setup, World, ms};
 
@@ -529,7 +529,7 @@ fn true_copies_that_have_the_mark_of_a_fork_elect_a_primary_after_a_restart_and_
         let copy = world.node(node).disk.journal.durable.get_mut(&V).unwrap();
         &mut copy.metadata.as_mut().unwrap().has_fork_mark
     }
-    let mut world = running_at(emberfs_types::Version::V2);
+    let mut world = running();
     world.run(ms(1000));
     for node in FOUNDERS {
         world.crash(node);
@@ -547,7 +547,7 @@ fn true_copies_that_have_the_mark_of_a_fork_elect_a_primary_after_a_restart_and_
 
 /// The volume has moved to `A`, `D` and `E`. The founders have then served a fork, and all nodes are down.
 fn with_fork() -> World {
-    let mut world = running_at(emberfs_types::Version::V2);
+    let mut world = running();
     world.isolate(C);
     world.run(ms(100));
     let images = [A, B].map(|node| world.image(node));
