@@ -59,7 +59,7 @@ def case():
             must(f"emberfs volume create {new}{path}")
             restore(path)
             if rig.VARIANT == "staged" and path == volumes[0] and not rig.CONTROL:
-                must(f"emberfs backup run -r {new} {REPO}")
+                must(f"emberfs backup run -r --take-over {new} {REPO}")
         if rig.VARIANT == "root":
             restore("/homes")
     print(rig.contents("notes").decode())

@@ -25,7 +25,7 @@ def case():
     cluster.start(), cluster.wait_healthy()
     must(f"emberfs backup restore / --at {at} --allow-missing-volumes --into m1 {REPO}", show=True)
     if "control" not in sys.argv[3:]:
-        must(f"emberfs backup run --recursive m1 {REPO}")
+        must(f"emberfs backup run --recursive --take-over m1 {REPO}")
     faults = []
     for path, into, file in [("/", "out", "out/b/inbox"), ("/b", "m1/b", "m1/b/inbox")]:
         code, _ = run(f"emberfs backup restore {path} --into {into} {REPO}", show=True)

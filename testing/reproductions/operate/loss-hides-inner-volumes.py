@@ -21,6 +21,7 @@ def case():
         cluster.stop()
         must("rm -rf data? run?")
         cluster = Cluster(Etcd("new-etcd", 3379), dir="new", extra=f'\n[backup]\nrepo = "{here}/repo"\nkey_file = "{here}/key"\n')
+        must("emberfs backup prune --take-over --config new/node/1/config.toml")
         cluster.start()
         cluster.wait_healthy()
         time.sleep(8)

@@ -26,7 +26,7 @@ def case():
     must(f"emberfs backup restore /mail/a --into copy {repo}; mkdir -p m1/mail/a; cp -a copy/ada m1/mail/a/")
     must("rm m1/mail/a/ada/old")
     save("m1/mail/a/ada/new", b"new")
-    must(f"emberfs backup run {repo} --recursive m1")
+    must(f"emberfs backup run {repo} --recursive --take-over m1")
     faults = []
     for path, into, inside in ("/mail/a/ada", "one", ""), ("/", "all", "/mail/a/ada"):
         code, _ = run(f"emberfs backup restore {path} --into {into} {repo}", show=True)

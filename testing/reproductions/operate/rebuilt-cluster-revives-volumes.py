@@ -46,7 +46,7 @@ def case():
     else:
         must("mkdir -p m1/new/03; ln -sfn new m1/mail")
         save("m1/mail/03/inbox", b"new")
-    must(f"emberfs backup run --recursive m1 {REPO}")
+    must(f"emberfs backup run --recursive --take-over m1 {REPO}")
     # The second prune finds that the volumes below the root have lost their old backups.
     for _ in range(2 if why == "pruned" else 0):
         must(f"emberfs backup prune --keep-last 1 {REPO}")

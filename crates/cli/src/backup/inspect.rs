@@ -11,7 +11,7 @@ use clap::Args;
 use emberfs_backup::{BackupId, Member, Pruned, Repository, Retention, Summary, Verified};
 use serde_json::{Value, json};
 
-use super::{Location, saved_path, summary_json, time, unsaved, with_progress};
+use super::{Location, Ownership, saved_path, summary_json, time, unsaved, with_progress};
 use crate::{print, show};
 
 const UNKNOWN_VOLUME: &str = "(unknown volume)";
@@ -46,6 +46,8 @@ pub struct Prune {
     /// Show what would be removed, and change nothing
     #[arg(long)]
     dry_run: bool,
+    #[command(flatten)]
+    ownership: Ownership,
 }
 
 pub fn list(repository: &Repository, selection: &Selection, json: bool) -> Result<()> {
@@ -149,7 +151,16 @@ pub fn verify(
 impl Prune {
     pub fn run(&self, repository: &Repository, location: &Location, json: bool) -> Result<()> {
         let path = self.selection.path()?;
-        let retention = match [self.keep_last, self.keep_daily, self.keep_monthly] {
+        let rules = [self.keep_last, self.keep_daily, self.keep_monthly];
+        if let Some(config) = location.own_config(rules == [None; 3]) {
+            self.ownership.check(repository, &config)?;
+            if !self.dry_run {
+                self.ownership.assume(repository, &config)?;
+            }
+        } else {
+            ensure!(!self.ownership.take_over, "name the cluster that takes over, with --config");
+        }
+        let retention = match rules {
             // A guess at the site's rules could remove backups that those keep.
             [None, None, None] => location.settings(None).map_or_else(
                 |_| {

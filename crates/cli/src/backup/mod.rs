@@ -2,6 +2,7 @@
 
 mod inherit;
 mod inspect;
+mod ownership;
 mod restore;
 mod run;
 mod saved_path;
@@ -22,6 +23,7 @@ use serde_json::{Value, json};
 
 use crate::{packaged_config, print, show, status};
 pub use inherit::inherit_settings;
+pub use ownership::Ownership;
 pub use run::back_up_volume;
 
 const REDRAW: Duration = Duration::from_millis(250);
@@ -145,6 +147,14 @@ impl Location {
             Some(file) => Ok(file),
             None => status::config_file(&status::or_only_mount(near)?),
         }
+    }
+
+    /// The configuration of the node that a command without a mount speaks for, if there is one. That is this
+    /// server's packaged node, or any node whose settings the command uses.
+    fn own_config(&self, uses_settings: bool) -> Option<Config> {
+        let is_used = uses_settings || self.repo.is_none() || self.key_file.is_none();
+        let given = self.config.clone().or_else(packaged_config);
+        Config::load(&given.or_else(|| self.config_file(None).ok().filter(|_| is_used))?).ok()
     }
 
     fn settings(&self, near: Option<&Path>) -> Result<Settings> {

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use emberfs_admin::backup::{Message, Order, Report, Stage};
-use emberfs_admin::{self as admin, Request, Response};
-use emberfs_backup::{Access, Repository, Summary, in_run};
+use emberfs_admin::{self as admin, Config, Request, Response};
+use emberfs_backup::{Access, Error, Repository, Summary, in_run};
 use emberfs_types::{AdminOp, FileId, Placement, TrashOp};
 use serde_json::{Value, json};
 
-use super::{Location, summary_json, time};
+use super::{Location, Ownership, summary_json, time};
 use crate::cluster::Cluster;
 use crate::volume_of::volume_of;
 use crate::{links, print, show, status};
@@ -41,6 +41,8 @@ pub struct Options {
     /// Show which volumes would be backed up, and change nothing
     #[arg(long)]
     dry_run: bool,
+    #[command(flatten)]
+    ownership: Ownership,
 }
 
 /// The backup of one volume.
@@ -62,10 +64,20 @@ impl Options {
         // Otherwise each node uses its own settings and credentials, and no secret is sent.
         let access = is_explicit.then(|| location.access(Some(&self.paths[0]))).transpose()?;
         access.iter().try_for_each(Access::expect_self_contained)?;
-        access.as_ref().map(Repository::open).transpose()?;
+        let repository = access.as_ref().map(Repository::open).transpose()?;
         let (mut waiting, run) = (VecDeque::new(), rand::random());
         for (volume, path) in self.volumes()?.into_values() {
             waiting.push_back(Task::new(volume, path, run, access.clone(), self.full)?);
+        }
+        if self.ownership.take_over {
+            self.take_over(location)?;
+        } else if let Some(repository) = &repository {
+            // The nodes refuse too, but only after the volumes have begun to keep their removed files.
+            if let Ok(config) = self.config()
+                && let Err(refusal @ Error::OtherOwner) = self.ownership.check(repository, &config)
+            {
+                return Err(refusal.into());
+            }
         }
         if self.dry_run {
             let paths = waiting.iter().map(|task| &task.volume);
@@ -103,6 +115,17 @@ impl Options {
             );
         }
         conclude(&done, failed.len(), total, json)
+    }
+
+    fn config(&self) -> Result<Config> {
+        Ok(Config::load(&status::config_file(&self.paths[0])?)?)
+    }
+
+    fn take_over(&self, location: &Location) -> Result<()> {
+        let repository = Repository::open(&location.access(Some(&self.paths[0]))?)?;
+        let config = self.config()?;
+        self.ownership.check(&repository, &config)?;
+        if self.dry_run { Ok(()) } else { self.ownership.assume(&repository, &config) }
     }
 
     /// Such a backup is exact, but does not pass for the directory in a restore.

@@ -16,7 +16,7 @@ use clap::Args;
 use emberfs_backup::Repository;
 use emberfs_types::TrashOp;
 
-use crate::backup::Location;
+use crate::backup::{Location, Ownership};
 use crate::undelete;
 use target::Target;
 
@@ -26,7 +26,7 @@ pub struct Arguments {
     /// The user's directory or file, in a mount. It must lie within one volume, below its top
     path: PathBuf,
     /// Change nothing, and say what remains of an earlier erasure. The exit code is 0 if nothing does
-    #[arg(long, conflicts_with_all = ["yes", "already_removed"])]
+    #[arg(long, conflicts_with_all = ["yes", "already_removed", "take_over"])]
     status: bool,
     /// Do not ask for confirmation
     #[arg(long, short)]
@@ -35,10 +35,12 @@ pub struct Arguments {
     #[arg(long)]
     already_removed: bool,
     /// Leave the backups alone. A restore can then bring PATH back
-    #[arg(long, conflicts_with_all = ["repo", "key_file", "config"])]
+    #[arg(long, conflicts_with_all = ["repo", "key_file", "config", "take_over"])]
     skip_backup: bool,
     #[command(flatten)]
     location: Location,
+    #[command(flatten)]
+    ownership: Ownership,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -61,6 +63,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     );
     if !arguments.yes {
         confirm(&target, live.len(), removed)?;
+    }
+    if let Some(repository) = &repository {
+        arguments.ownership.assume(repository, &target.cluster.config)?;
     }
     let (time, spared) = erase(&target, repository.as_ref())
         .context("the erasure is NOT complete; run the command again with --already-removed")?;
@@ -104,10 +109,14 @@ impl Arguments {
         let open = || {
             let access = self.location.access(Some(&target.path))?;
             let (repository, config) = (Repository::open(&access)?, &target.cluster.config);
-            repository.check_name(&config.name_in_backups(), config.cluster_id)?;
+            if self.status {
+                repository.check_name(&config.name_in_backups(), config.cluster_id)?;
+            } else {
+                self.ownership.check(&repository, config)?;
+            }
             anyhow::Ok(Some((access.url, repository)))
         };
-        open().context("the volume's backups cannot be opened (--skip-backup leaves them alone)")
+        open().context("the volume's backups cannot be used (--skip-backup leaves them alone)")
     }
 }
 

@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result, bail};
 use emberfs_admin::backup::Settings;
-use emberfs_backup::Repository;
+use emberfs_backup::{Error, Repository};
 use emberfs_types::{AcceptedLoss, AdminOp, Errno, FileId, NodeId, Reply, TrashOp, VolumeId};
 
 use crate::cluster::Cluster;
@@ -41,7 +41,7 @@ pub fn take(
     let attempt = || {
         if would_bury_backups(cluster, settings, inside, volume, copies)? {
             print(&format!(
-                "{inside} gets no last backup, since its newest is of an earlier volume, or has writes that it has lost."
+                "{inside} gets no last backup, since the repository has another cluster's backups, an earlier volume's, or writes that it has lost."
             ));
             return Ok(());
         }
@@ -69,6 +69,10 @@ fn would_bury_backups(
     copies: &[NodeId],
 ) -> Result<bool> {
     let repository = Repository::open(&settings.access()?)?;
+    match repository.check_owner(&cluster.config.name_in_backups()) {
+        Err(Error::OtherOwner) => return Ok(true),
+        checked => checked?,
+    }
     let Some(newest) = repository.newest_readable(inside)? else { return Ok(false) };
     let losses = accepted_losses(cluster, volume, copies)?;
     Ok(!newest.is_in_history_of(&cluster.config.name_in_backups(), volume, &losses))

@@ -62,6 +62,12 @@ pub enum Error {
     )]
     OtherHistory,
     #[error(
+        "the repository belongs to another cluster, which `emberfs backup list` names. If this is a \
+         drill or a second cluster, give it a repository of its own. If the other cluster is gone for \
+         good, restore what you need, and then run `emberfs backup run --recursive --take-over MOUNT`"
+    )]
+    OtherOwner,
+    #[error(
         "another node has backed up the volume meanwhile, and one of the two copies was behind"
     )]
     Overtaken,

@@ -1,9 +1,10 @@
 //! Backups of volumes in object storage, and restores from them.
 //!
-//! A backup is one volume at one committed position. All objects but the catalogs are immutable:
+//! A backup is one volume at one committed position. All objects but the owner and the catalogs are immutable:
 //!
 //! ```text
 //! config                       the format, and what is needed to check a key
+//! owner                        which cluster may write
 //! manifests/VOLUME/BACKUP      names every object that the backup needs; written last
 //! receipts/VOLUME/BACKUP       shows if the manifest is lost
 //! data/VOLUME/BACKUP_N         a pack of file contents, or a sorted table of the index
@@ -37,6 +38,7 @@ mod error;
 mod index;
 mod manifest;
 mod namesakes;
+mod owner;
 mod parallel;
 mod prune;
 mod repository;

@@ -19,6 +19,7 @@ pub struct Site {
     pub now: Timestamp,
     pub repository: Repository,
     pub dir: TempDir,
+    access: Access,
 }
 
 impl Site {
@@ -27,7 +28,12 @@ impl Site {
         let access = Access::from_env(dir.path().display().to_string(), Secret::generate());
         Repository::init(&access, || Ok(())).unwrap();
         let (repository, now) = (Repository::open(&access).unwrap(), Timestamp::default());
-        Self { disk: MemoryMedium::new(), records: 0, losses: Vec::new(), now, repository, dir }
+        let (disk, losses) = (MemoryMedium::new(), Vec::new());
+        Self { disk, records: 0, losses, now, repository, dir, access }
+    }
+
+    pub fn reopen(&self) -> Repository {
+        Repository::open(&self.access).unwrap()
     }
 
     /// Restarts the volume empty. Its records keep their epoch, as they can after a restore of the map.
@@ -80,7 +86,7 @@ impl Site {
         self.back_up_with(|_| {}).unwrap()
     }
 
-    pub fn back_up_with(&self, adjust: fn(&mut BackupOptions<'_>)) -> Result<Summary> {
+    pub fn back_up_with(&self, adjust: impl FnOnce(&mut BackupOptions<'_>)) -> Result<Summary> {
         let (cluster, path, volume) = ("mail".into(), "/".into(), VolumeId::ROOT);
         let origin = Origin { cluster, node: NodeId(1), volume, path, ancestors: vec![] };
         let mut options = BackupOptions {

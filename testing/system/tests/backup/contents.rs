@@ -229,7 +229,7 @@ fn one_command_restores_all_volumes_into_a_new_cluster() {
 
     // The new cluster's inode numbers and positions mean other things than the old one's did.
     fs::write(new.mount(1).join("mail/b/inbox"), "mail/B").unwrap();
-    repo.ok(&[&"run", &"--recursive", &new.mount(1)]);
+    repo.ok(&[&"run", &"--recursive", &"--take-over", &new.mount(1)]);
     assert_same(&repo.restore("/mail/b", &[]), &describe(&new.mount(1).join("mail/b")));
 }
 

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod contents;
+mod drill;
 mod erase;
 mod erased_removals;
 mod erasing_shared;

@@ -74,7 +74,7 @@ fn the_schedule_of_a_new_cluster_does_not_bury_the_backups_of_the_old_one() {
     assert_eq!(repo.ok(&[&"list"]), serde_json::json!([backup]));
 
     repo.ok(&[&"restore", &"/", &"--into", &new.mount(1)]);
-    repo.run(&new.mount(1));
+    repo.ok(&[&"run", &"--take-over", &new.mount(1)]);
     wait_for("the schedule", || (repo.objects("manifests").len() > 2).then_some(())).unwrap();
 }
 
@@ -136,6 +136,9 @@ fn the_schedule_of_a_new_cluster_does_not_bury_a_backup_whose_newest_manifest_is
     fs::write(manifests.iter().max().unwrap(), b"damage").unwrap();
 
     let mut new = healthy(builder());
+    // The owner's own schedule must not bury them either.
+    let config = new.node_dir(1).join("config.toml");
+    repo.ok(&[&"prune", &"--take-over", &"--keep-last=9", &"--config", &config]);
     repo.configure(&mut new, "interval_s = 1");
     let error = |node| new.status(node).unwrap()["backup"]["volumes"][0]["error"].clone();
     let is_refused = || new.nodes().any(|node| error(node).to_string().contains("another cluster"));

@@ -25,7 +25,7 @@ fn the_restore_of_one_volume_keeps_or_reports_what_may_have_moved_to_another() {
     let [from, to] = two_volumes(&new);
     repo.ok(&[&"restore", &"/to", &"--into", &to]);
     // This backup is later than the move, and still lacks the mail.
-    repo.run(&to);
+    repo.ok(&[&"run", &"--take-over", &to]);
     let report = repo.ok(&[&"restore", &"/from", &"--into", &from]);
     assert_eq!(shell(&from, "cat EMBERFS-MAYBE-MOVED-*/*/ada/1"), "mail\n");
     assert_eq!(report["moves_may_be_missing_since"], Value::Null);

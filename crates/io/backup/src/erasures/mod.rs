@@ -171,6 +171,7 @@ impl Erased<'_> {
 impl Repository {
     /// Keeps every later restore from bringing back what was erased.
     pub fn record_erasure(&self, erasure: Erasure<'_>) -> Result<()> {
+        self.check_owner(erasure.cluster)?;
         let record = self.record_of(erasure)?;
         for volume in self.holders(erasure)? {
             let kind = volume.erasures_kind();
