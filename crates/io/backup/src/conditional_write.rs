@@ -49,7 +49,7 @@ impl Staged {
             thread::sleep(POLL);
             if began.elapsed() > EVICT_AFTER {
                 for other in unless_missing(fs::read_dir(&next))?.into_iter().flatten() {
-                    unless_missing(other.and_then(|it| fs::remove_file(it.path())))?;
+                    unless_missing(other.and_then(|it| evict(&it)))?;
                 }
             }
         }
@@ -71,6 +71,12 @@ impl Drop for Staged {
         _ = fs::remove_file(&self.0);
         _ = fs::remove_dir(parent(&self.0));
     }
+}
+
+/// A file server may have put a directory of its own beside a staged file.
+fn evict(entry: &fs::DirEntry) -> io::Result<()> {
+    let path = entry.path();
+    if entry.file_type()?.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }
 }
 
 fn create_dirs_durably(dir: &Path) -> io::Result<()> {
@@ -99,6 +105,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("catalog");
         let stalled = Staged::new(&path, b"old").unwrap();
+        fs::create_dir_all(dir.path().join("catalog.next/@eaDir/thumbnails")).unwrap();
         assert!(replace(&path, None, b"new").unwrap());
         assert!(!stalled.commit(&path).unwrap());
         assert!(!replace(&path, None, b"other").unwrap());

@@ -28,6 +28,7 @@ use crate::{Error, Result};
 /// A generated key needs no stretching, but an operator may put a passphrase in the file.
 const PBKDF2_ROUNDS: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
 const ZSTD_LEVEL: i32 = 1;
+const PSEUDONYM_BYTES: usize = 12;
 
 /// The first 128 bits of a SHA-256.
 pub type Hash = [u8; 16];
@@ -40,6 +41,12 @@ pub fn random_hex() -> String {
     let mut bytes = [0; 32];
     aws_lc_rs::rand::fill(&mut bytes).expect("the system has a source of randomness");
     hex(&bytes)
+}
+
+/// Whether this has the form of a [pseudonym](MasterKey::pseudonym).
+pub fn is_pseudonym(text: &str) -> bool {
+    text.len() == 2 * PSEUDONYM_BYTES
+        && text.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'))
 }
 
 fn hex(bytes: &[u8]) -> String {
@@ -102,7 +109,7 @@ impl MasterKey {
         let (mut bytes, info) = ([0; 32], [b"name ", text]);
         let derived = self.0.expand(&info, hkdf::HKDF_SHA256).and_then(|key| key.fill(&mut bytes));
         derived.expect("the length is the hash's own");
-        hex(&bytes[..12])
+        hex(&bytes[..PSEUDONYM_BYTES])
     }
 
     pub fn cipher(&self, object: String) -> Cipher {

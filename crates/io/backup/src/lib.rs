@@ -37,6 +37,7 @@ mod erasures;
 mod error;
 mod index;
 mod manifest;
+mod names;
 mod namesakes;
 mod owner;
 mod parallel;

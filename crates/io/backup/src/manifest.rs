@@ -81,6 +81,21 @@ pub struct ObjectId {
     pub number: u32,
 }
 
+impl fmt::Display for ObjectId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}_{}", self.backup, self.number)
+    }
+}
+
+impl FromStr for ObjectId {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let (backup, number) = text.split_once('_').ok_or(())?;
+        Ok(Self { backup: backup.parse()?, number: number.parse().map_err(drop)? })
+    }
+}
+
 /// What a manifest records of an object that its backup needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Object {

@@ -10,15 +10,13 @@ use crate::crypto::{self, Cipher, MasterKey, Secret};
 use crate::manifest::{BackupId, Manifest, Object, ObjectId, Summary};
 use crate::restore::Held;
 use crate::storage::{self, Storage};
-use crate::{Error, Result, catalog, parallel};
+use crate::{Error, Result, catalog, names, parallel};
 
 /// The version of everything that is stored. It changes with any type that is.
 const FORMAT: u32 = 1;
 /// Lines of `NAME=value`, which a server's node and its commands both use.
 const VARIABLES_FILE: &str = "/etc/emberfs/backup.env";
 const CONFIG: &str = "config";
-/// The last component of a volume's prefix. The others are hexadecimal, so it cannot be one of them.
-const VOLUME_MARKER: &str = "/volume";
 
 /// All that is needed to open a repository.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,7 +167,7 @@ impl Repository {
     }
 
     pub(crate) fn volume(&self, path: &[u8]) -> VolumeStore<'_> {
-        VolumeStore { repository: self, prefix: self.prefix(path) + VOLUME_MARKER }
+        VolumeStore { repository: self, prefix: format!("{}/{}", self.prefix(path), names::VOLUME) }
     }
 
     /// The volumes at or below `path`, each with its backups in order.
@@ -259,13 +257,6 @@ fn has_backups(storage: &Storage) -> Result<bool> {
     Ok(!storage.list("manifests")?.is_empty() || storage.exists(catalog::VOLUMES)?)
 }
 
-/// Whether this has the form of a volume's prefix.
-pub fn is_prefix(text: &str) -> bool {
-    let is_pseudonym = |it: &str| !it.is_empty() && it.bytes().all(|it| it.is_ascii_hexdigit());
-    let names = text.strip_suffix(VOLUME_MARKER).filter(|_| text.starts_with('/'));
-    names.is_some_and(|names| names.split('/').skip(1).all(is_pseudonym))
-}
-
 /// The names in a path.
 pub fn components(path: &[u8]) -> impl Iterator<Item = &[u8]> {
     path.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b"."))
@@ -327,7 +318,7 @@ impl VolumeStore<'_> {
     }
 
     pub fn object_name(&self, id: ObjectId) -> String {
-        format!("data{}/{}_{}", self.prefix, id.backup, id.number)
+        format!("data{}/{id}", self.prefix)
     }
 
     pub fn cipher(&self, id: ObjectId) -> Cipher {
@@ -344,7 +335,8 @@ impl VolumeStore<'_> {
     /// The packs and tables that are listed, with their sizes.
     pub fn objects(&self) -> Result<BTreeMap<ObjectId, u64>> {
         let listed = self.storage().list(&format!("data{}", self.prefix))?;
-        Ok(listed.iter().filter_map(|it| Some((object_id(&it.name)?, it.size))).collect())
+        let id = |name: &str| name.rsplit('/').next()?.parse().ok();
+        Ok(listed.iter().filter_map(|it| Some((id(&it.name)?, it.size))).collect())
     }
 
     /// Reads a whole object, and fails unless it is as a manifest records it.
@@ -353,11 +345,6 @@ impl VolumeStore<'_> {
         let is_sound = crypto::hash(&self.storage().get(&name)?) == expected.hash;
         if is_sound { Ok(()) } else { Err(Error::Damaged(name)) }
     }
-}
-
-fn object_id(name: &str) -> Option<ObjectId> {
-    let (backup, number) = name.rsplit('/').next()?.split_once('_')?;
-    Some(ObjectId { backup: backup.parse().ok()?, number: number.parse().ok()? })
 }
 
 #[test]

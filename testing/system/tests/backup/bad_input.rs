@@ -54,9 +54,10 @@ fn damage_to_any_object_fails_the_restore_and_the_verification() {
 
     let flip = |bytes: &[u8]| [&bytes[..30], &[!bytes[30]], &bytes[31..]].concat();
     let mut objects = repo.objects("");
-    // A receipt is empty, so it cannot be damaged. A catalog only repeats the listings.
-    objects
-        .retain(|it| !["receipts", "catalogs"].iter().any(|kind| repo.objects(kind).contains(it)));
+    // A receipt is empty, so it cannot be damaged. A catalog only repeats the listings, and no reader
+    // needs the owner.
+    let unneeded = ["receipts", "catalogs", "owner"].map(|kind| repo.objects(kind)).concat();
+    objects.retain(|it| !unneeded.contains(it));
     repo.objects("catalogs").iter().for_each(|catalog| fs::write(catalog, noise(3, 99)).unwrap());
     assert_eq!(objects.len(), 6, "the config, a manifest, two packs and two tables");
     for (object, other) in objects.iter().zip(objects.iter().cycle().skip(1)) {

@@ -25,7 +25,8 @@ fn a_drill_changes_no_backup_unless_it_takes_the_repository_over() {
     drill.emberfs(&[&"volume", &"create", &mount.join("scratch")]).unwrap();
     repo.configure(&mut drill, "interval_s = 1\nkeep = { last = 1, daily = 0 }");
     let is_refused = |volume: usize| {
-        let error = |node| drill.status(node).unwrap()["backup"]["volumes"][volume]["error"].clone();
+        let error =
+            |node| drill.status(node).unwrap()["backup"]["volumes"][volume]["error"].clone();
         drill.nodes().map(error).find(|it| it.as_str().is_some_and(|it| it.contains(REFUSAL)))
     };
     wait_for("the schedule's refusals", || is_refused(0).and(is_refused(1))).unwrap();

@@ -16,6 +16,7 @@ mod runbook;
 mod s3;
 mod schedule;
 mod selection;
+mod strays;
 mod target;
 mod terminal;
 mod trash;

@@ -21,7 +21,8 @@ use std::time::Duration;
 
 use crate::backup::Lock;
 use crate::manifest::{BackupId, Summary};
-use crate::repository::{VolumeStore, is_prefix};
+use crate::names::is_prefix;
+use crate::repository::VolumeStore;
 use crate::storage::Storage;
 use crate::{Error, Repository, Result, parallel};
 

@@ -17,6 +17,7 @@ use std::sync::Mutex;
 
 use emberfs_types::{Epoch, InodeId, Name, Timestamp, VolumeId};
 
+use crate::crypto::is_pseudonym;
 use crate::index::{Index, Key, Part, Value};
 use crate::manifest::{BackupId, Manifest, Origin, Summary, date};
 use crate::repository::VolumeStore;
@@ -101,6 +102,12 @@ impl Record {
             backup.id.time() <= date(self.time)
         }
     }
+}
+
+/// Whether a record of the path with this prefix could have this name.
+pub fn is_record(prefix: &str, name: &str) -> bool {
+    let whole = format!("{prefix}/{name}");
+    Record::parse(&whole).is_some_and(|it| is_pseudonym(&it.origin) && it.name() == whole)
 }
 
 /// What a restore must leave out of one backup.

@@ -25,7 +25,7 @@ use rustix::io::Errno;
 use tokio::runtime::{self, Runtime};
 use walkdir::WalkDir;
 
-use crate::{Error, Result, conditional_write};
+use crate::{Error, Result, conditional_write, names};
 
 /// The S3 client has shorter timeouts of its own. This one is for a directory that hangs.
 const DEADLINE: Duration = Duration::from_mins(10);
@@ -258,16 +258,23 @@ impl Storage {
     pub fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
         if self.url.contains("://") {
             let list = || self.store.list(Some(&prefix.into())).map_ok(Listed::from).try_collect();
-            return self.repeat(list)?.map_err(|error| self.failed(&error));
+            let mut listed: Vec<_> = self.repeat(list)?.map_err(|error| self.failed(&error))?;
+            listed.retain(|it| names::is_object(&it.name));
+            return Ok(listed);
         }
-        let (top, below) = (self.url.clone(), prefix.to_owned());
-        let walk = async { tokio::task::spawn_blocking(move || walk(&top, &below)).await? };
-        let listed = self.wait(walk)?.map_err(|error| self.failed(&error))?;
+        let listed = self.walk(prefix, names::is_object)?;
         #[cfg(test)]
         if let Some(spoil) = &self.spoil_listing {
             return Ok(spoil(prefix, listed));
         }
         Ok(listed)
+    }
+
+    fn walk(&self, prefix: &str, is_wanted: fn(&str) -> bool) -> Result<Vec<Listed>> {
+        let (top, below) = (self.url.clone(), prefix.to_owned());
+        let walk = move || walk(&top, &below, is_wanted);
+        let listed = self.wait(async { tokio::task::spawn_blocking(walk).await? })?;
+        listed.map_err(|error| self.failed(&error))
     }
 
     /// Deletes an object. It is no error if somebody else has.
@@ -281,9 +288,11 @@ impl Storage {
     /// The files below a prefix that a [`Self::put`] in a directory is writing, or has left in a crash.
     /// Each has its object's name, a `#` and a number.
     pub fn unfinished(&self, prefix: &str) -> Result<Vec<Listed>> {
-        let mut found = if self.url.contains("://") { Vec::new() } else { self.list(prefix)? };
-        found.retain(|it| it.name.rsplit_once('#').is_some_and(|it| it.1.parse::<u32>().is_ok()));
-        Ok(found)
+        if self.url.contains("://") {
+            Ok(Vec::new())
+        } else {
+            self.walk(prefix, names::is_unfinished)
+        }
     }
 
     /// Deletes one of those, whose name the client refuses.
@@ -361,16 +370,27 @@ impl Drop for Storage {
 }
 
 /// Lists a repository in a directory. The client's own listing leaves out a file whose `stat` fails.
-fn walk(top: &str, prefix: &str) -> io::Result<Vec<Listed>> {
+fn walk(top: &str, prefix: &str, is_wanted: fn(&str) -> bool) -> io::Result<Vec<Listed>> {
+    let name_of = |path: &std::path::Path| Some(path.strip_prefix(top).ok()?.to_str()?.to_owned());
+    // Another program's directory may be unreadable, or a link in a loop.
+    let is_ours = |path: &std::path::Path| {
+        name_of(path).is_some_and(|name| {
+            let own = name.rsplit('/').next().unwrap_or_default();
+            name == prefix || names::may_hold_objects(own) || is_wanted(&name)
+        })
+    };
     let describe = |entry: walkdir::Result<walkdir::DirEntry>| -> io::Result<_> {
         let entry = entry?;
-        let (found, name) = (entry.metadata()?, entry.path().strip_prefix(top).ok());
+        let found = entry.metadata()?;
         let (size, modified) = (found.len(), found.modified()?.into());
-        let name = name.and_then(|it| it.to_str()).filter(|_| found.is_file());
-        Ok(name.map(|name| Listed { name: name.into(), size, modified }))
+        let name = name_of(entry.path()).filter(|name| found.is_file() && is_wanted(name));
+        Ok(name.map(|name| Listed { name, size, modified }))
     };
     let entries = WalkDir::new(std::path::Path::new(top).join(prefix)).follow_links(true);
-    let found = entries.into_iter().filter_map(|entry| describe(entry).transpose());
+    let entries = entries.into_iter().filter_entry(|entry| is_ours(entry.path()));
+    let entries = entries
+        .filter(|it| !matches!(it, Err(error) if error.path().is_some_and(|it| !is_ours(it))));
+    let found = entries.filter_map(|entry| describe(entry).transpose());
     found
         .filter(|it| !matches!(it, Err(error) if error.kind() == io::ErrorKind::NotFound))
         .collect()

@@ -53,6 +53,19 @@ fn a_request_whose_answer_is_cut_short_is_repeated() {
 }
 
 #[test]
+fn a_listing_has_no_markers_of_folders_nor_other_programs_files() {
+    const OBJECT: &str = "manifests/volume/20270131T140000.000Z-00000000000000ff";
+    let serve = |_, client| {
+        let keys = ["manifests/", "manifests/.DS_Store", "manifests/volume/", OBJECT];
+        let rest = "<Size>0</Size><LastModified>2027-01-31T14:00:00Z</LastModified>";
+        let rows = keys.map(|key| format!("<Contents><Key>{key}</Key>{rest}</Contents>"));
+        answer(client, 200, &format!("<ListBucketResult>{}</ListBucketResult>", rows.concat()), 0);
+    };
+    let listed = storage(serve, &[]).list("manifests").unwrap();
+    assert_eq!(listed.iter().map(|it| &it.name).collect::<Vec<_>>(), [OBJECT]);
+}
+
+#[test]
 fn a_conditional_write_and_a_deletion_are_repeated_after_a_timeout() {
     let serve = |number, mut client: TcpStream| match number {
         0 => _ = client.read(&mut [0]),
