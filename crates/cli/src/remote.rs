@@ -20,6 +20,7 @@ use crate::keys::{Issuer, revoke_node};
 use crate::presence::absent;
 use crate::setup::host_of;
 use crate::survey::Survey;
+use crate::times::without_zone;
 
 /// Replaces this process with ssh, so the exit code is the remote command's, or 255 if ssh fails.
 /// If the command forgets a node, this process stays, to revoke the node's certificates afterwards.
@@ -63,6 +64,7 @@ pub fn run(dir: &Path, forgets: Option<NodeId>) -> Result<ExitCode> {
     // The option comes first, as one argument or as two.
     let is_joined = env::args_os().nth(1).is_some_and(|it| it != "--remote");
     let arguments = env::args_os().skip(if is_joined { 2 } else { 3 });
+    let arguments = with_exact_times(arguments.collect()).into_iter();
     command.args(["--", host, "emberfs"]).args(arguments.map(|it| quoted(it.as_bytes())));
     eprintln!("Running on node {node} ({host}).");
     let cannot_run = || format!("cannot run `{ssh}`; install it, or set EMBERFS_SSH");
@@ -73,8 +75,40 @@ pub fn run(dir: &Path, forgets: Option<NodeId>) -> Result<ExitCode> {
     }
 }
 
+/// The server may be in another time zone than the operator.
+fn with_exact_times(mut arguments: Vec<OsString>) -> Vec<OsString> {
+    let option = match arguments.first().and_then(|it| it.to_str()) {
+        Some("backup") => "--at",
+        Some("undelete") => "--since",
+        _ => return arguments,
+    };
+    let (joined, mut is_value) = (format!("{option}="), false);
+    for argument in &mut arguments {
+        let text = argument.to_string_lossy().into_owned();
+        let prefix = if is_value { "" } else { &joined };
+        if let Some(time) = text.strip_prefix(prefix).and_then(without_zone) {
+            *argument = format!("{prefix}{time}").into();
+        }
+        is_value = text == option;
+    }
+    arguments
+}
+
 /// Quotes an argument for the shell that ssh starts on the server.
 fn quoted(argument: &[u8]) -> OsString {
     let parts: Vec<_> = argument.split(|&byte| byte == b'\'').collect();
     OsString::from_vec([b"'", &parts.join(&br"'\''"[..])[..], b"'"].concat())
+}
+
+#[test]
+fn a_local_time_is_sent_as_the_moment_that_it_is_here() {
+    let sent =
+        |line: &str| with_exact_times(line.split(' ').map(Into::into).collect()).join(" ".as_ref());
+    let exact = without_zone("2025-01-31").unwrap();
+    for line in ["backup restore 14:00 --at DAY", "undelete --since=DAY 14:00"] {
+        assert_eq!(sent(&line.replace("DAY", "2025-01-31")), *line.replace("DAY", &exact));
+    }
+    for line in ["undelete a --since 2h", "exec program --at 14:00"] {
+        assert_eq!(sent(line), line);
+    }
 }

@@ -2,8 +2,8 @@
 
 use std::path::{Component, Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
-use chrono::{DateTime, Utc};
+use anyhow::{Context, Result, anyhow, ensure};
+use chrono::{TimeDelta, Utc};
 use clap::Args;
 use emberfs_admin::{Config, mounts};
 use emberfs_backup::{Error, MaybeMoved, Repository, RestoreOptions, RestorePlan, Restored};
@@ -12,8 +12,11 @@ use serde_json::{Value, json};
 
 use super::{saved_path, summary_json, time, with_progress};
 use crate::show::safe;
-use crate::times::parse_time;
+use crate::times::AsOf;
 use crate::{print, show, status, volume};
+
+/// How far this machine's clock may be behind the one from which the operator has read a time.
+const CLOCK_LAG_MAX: TimeDelta = TimeDelta::minutes(1);
 
 #[derive(Args)]
 #[expect(clippy::struct_excessive_bools, reason = "they are independent options")]
@@ -23,8 +26,8 @@ pub struct Restore {
     path: PathBuf,
     /// Use the newest backups taken at or before this time: 2027-01-31T14:00:00Z, "2027-01-31
     /// 14:00" in local time, seconds since 1970, "2h ago", or a backup's id [default: the newest]
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    at: Option<DateTime<Utc>>,
+    #[arg(long, value_name = "TIME")]
+    at: Option<AsOf>,
     /// The directory to restore into
     #[arg(long, value_name = "DIR")]
     into: PathBuf,
@@ -47,7 +50,8 @@ impl Restore {
     pub fn run(mut self, repository: &Repository, json: bool) -> Result<()> {
         self.path = saved_path::resolve(&self.path)?;
         let path = self.path.as_os_str().as_encoded_bytes();
-        let plan = repository.plan_restore_into(path, self.at, &self.into)?;
+        let plan = repository.plan_restore_into(path, self.at.map(|at| at.time), &self.into)?;
+        self.at.map_or(Ok(()), |at| expect_real(at, &plan, repository))?;
         if plan.passes_over_later() {
             eprintln!(
                 "Note: this finishes an earlier attempt, from the backups that it chose. For the later \
@@ -235,6 +239,25 @@ impl Restore {
         let (mount, inside) = mounts::containing(&self.into).ok()??;
         names(&inside).eq(names(&self.path)).then_some(mount)
     }
+}
+
+/// Fails for a time that has not come, or an id that no backup has. Either would select other backups than
+/// those that were meant, and most likely the newest, which may have the very damage that is to be undone.
+fn expect_real(at: AsOf, plan: &RestorePlan<'_>, repository: &Repository) -> Result<()> {
+    if let Some(id) = at.backup {
+        ensure!(
+            plan.backups().iter().any(|it| it.id == id) || repository.backup_ids()?.contains(&id),
+            "the repository has no backup {id}. It may have been pruned: see `emberfs backup list`"
+        );
+    } else if at.time > Utc::now() + CLOCK_LAG_MAX {
+        // A clock that was ahead may have dated a backup.
+        ensure!(
+            repository.backup_ids()?.last().is_some_and(|id| at.time <= id.time() + CLOCK_LAG_MAX),
+            "{} is in the future. For the newest backups, leave out --at",
+            at.time
+        );
+    }
+    Ok(())
 }
 
 /// What backups call the cluster whose mount holds a path.

@@ -26,7 +26,7 @@ pub struct Set {
     // This is off by default, because it keeps deleted mail readable and takes disk space for as long.
     // Turn it on wherever users may remove mail by mistake (`journal/trash.md`).
     /// For how long `emberfs undelete` can bring a removed file back, such as "1 day". 0 or `off` keeps none
-    #[arg(long, value_name = "DURATION", value_parser = |it: &str| admin::parse_duration(off_as_zero(it)))]
+    #[arg(long, value_name = "DURATION", value_parser = retention)]
     keep_deleted: Option<Duration>,
     /// Print a line of JSON for each volume
     #[arg(long)]
@@ -35,6 +35,16 @@ pub struct Set {
 
 fn off_as_zero(text: &str) -> &str {
     if ["off", "none"].contains(&&*text.to_lowercase()) { "0" } else { text }
+}
+
+fn retention(text: &str) -> Result<Duration, &'static str> {
+    let span = admin::parse_duration(off_as_zero(text))?;
+    // It is stored in seconds, and 0 empties the trash.
+    if span.is_zero() || span.as_secs() > 0 {
+        Ok(span)
+    } else {
+        Err("give at least a second, or `off`")
+    }
 }
 
 impl Set {

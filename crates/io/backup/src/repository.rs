@@ -1,6 +1,6 @@
 //! Creating and opening a repository, and finding the backups in it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{env, fmt, fs};
 
 use emberfs_types::VolumeId;
@@ -164,6 +164,15 @@ impl Repository {
             manifest => Ok(Some(manifest.map(|manifest| manifest.summary))),
         })?;
         Ok(listed.into_iter().flatten().collect())
+    }
+
+    /// The ids of every volume's backups, even of those that have lost their manifests.
+    pub fn backup_ids(&self) -> Result<BTreeSet<BackupId>> {
+        let ids = parallel::map(self.known_volumes(b"/")?, |prefix| {
+            let volume = VolumeStore { repository: self, prefix };
+            Ok([volume.backups()?, volume.receipts()?])
+        })?;
+        Ok(ids.into_iter().flatten().flatten().collect())
     }
 
     pub(crate) fn volume(&self, path: &[u8]) -> VolumeStore<'_> {

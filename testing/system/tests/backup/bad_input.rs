@@ -43,6 +43,29 @@ fn a_wrong_key_and_a_store_that_is_not_there_are_named() {
 }
 
 #[test]
+fn a_mistyped_time_does_not_restore_the_newest_backup() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (mount, into) = (cluster.mount(1), repo.path("into"));
+    let [pruned, _, newest] = [(); 3].map(|()| crate::text(&repo.run(&mount)["id"]).to_owned());
+    let mistyped = newest.replacen("20", "21", 1);
+    repo.ok(&[&"prune", &"--keep-last=2"]);
+    let refusals = [
+        ("202701100118", "seconds since 1970"),
+        ("2999-01-10 01:18", "in the future"),
+        ("20277-01-10 01:18", "write a time such as"),
+        (&mistyped, "has no backup"),
+        (&pruned, "has no backup"),
+    ];
+    for (at, cause) in refusals {
+        let output =
+            repo.command(&[&"restore", &"/", &"--into", &into, &"--at", &at]).output().unwrap();
+        let is_named = String::from_utf8_lossy(&output.stderr).contains(cause);
+        assert!(!output.status.success() && is_named && !into.exists(), "{at}: {output:?}");
+    }
+    repo.restore("/", &[&"--at", &newest]);
+}
+
+#[test]
 fn damage_to_any_object_fails_the_restore_and_the_verification() {
     let (cluster, repo) = (healthy(builder()), Repo::in_directory());
     let (mount, into) = (cluster.mount(1), repo.path("into"));
