@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use emberfs_net::{Credentials, Tls};
-use emberfs_types::NodeId;
+use emberfs_types::{NodeId, text};
 
 use crate::{Config, ConfigError};
 
@@ -23,7 +23,7 @@ pub fn load_tls(config: &Config) -> Result<Option<Tls>, ConfigError> {
         return Ok(None);
     }
     let read = |field, path: &Path| {
-        fs::read_to_string(path).map_err(|error| {
+        fs::read(path).and_then(text::decode).map_err(|error| {
             let problem = format!("({}) cannot be read: {error}", path.display());
             let fix = "name this node's PEM file, or set `plaintext = true` on a trusted network";
             ConfigError::field(field, problem, fix)
@@ -40,7 +40,7 @@ pub fn load_tls(config: &Config) -> Result<Option<Tls>, ConfigError> {
     let tls = Tls::new(&credentials).and_then(|mut tls| {
         // A missing or damaged list is no error, because the node waits for the map's.
         for list in lists.iter().flat_map(fs::read) {
-            tls.offer_revocations(&list);
+            tls.offer_revocations(text::decode_lossy(&list).as_bytes());
         }
         tls.check(cluster, *node).map(|()| Some(tls))
     });

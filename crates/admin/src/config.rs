@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use emberfs_host::FailStop;
 use emberfs_journal::FlushMethod;
 use emberfs_map::Location;
-use emberfs_types::{ClusterId, NodeId, ShardId, Version};
+use emberfs_types::{ClusterId, NodeId, ShardId, Version, text};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
@@ -368,7 +368,7 @@ impl Config {
     /// Reads and checks a file. The paths in the result are absolute.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let unreadable = |error| ConfigError::Read { path: path.into(), error };
-        let text = fs::read_to_string(path).map_err(unreadable)?;
+        let text = fs::read(path).and_then(text::decode).map_err(unreadable)?;
         let mut config: Self = toml::from_str(&text).map_err(|error| {
             misplaced(&text)
                 .unwrap_or_else(|| ConfigError::Syntax { path: path.into(), error: error.into() })
@@ -411,7 +411,8 @@ impl Config {
         struct Line {
             mount: PathBuf,
         }
-        let (text, file) = (fs::read_to_string(path).ok()?, fs::canonicalize(path).ok()?);
+        let (text, file) =
+            (text::decode_lossy(&fs::read(path).ok()?), fs::canonicalize(path).ok()?);
         let Line { mount } = text.lines().find_map(|line| toml::from_str(line).ok())?;
         Some(resolve(file.parent()?, &mount))
     }

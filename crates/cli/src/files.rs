@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use emberfs_types::text;
 
 /// Anyone may read it.
 pub const PUBLIC: u32 = 0o644;
@@ -26,9 +27,9 @@ pub fn write(path: &Path, contents: &str, mode: u32) -> Result<()> {
     replace().with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Reads a file of text.
+/// Reads a file of text, however an editor has saved it.
 pub fn read(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    fs::read(path).and_then(text::decode).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Makes a directory and its parents, unless they are there.

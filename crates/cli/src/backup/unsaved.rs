@@ -17,7 +17,8 @@ fn cluster_of(location: &Location) -> Option<Cluster> {
     let cluster = Cluster::configured_in(&location.config_file(None).ok()?).ok()?;
     let (own, given) =
         (cluster.config.backup.as_ref()?.access().ok()?, location.access(None).ok()?);
-    let uses_it = Path::new(&own.url) == Path::new(&given.url) && own.secret == given.secret;
+    let uses_it = Path::new(&own.url) == Path::new(&given.url)
+        && own.secret.as_text() == given.secret.as_text();
     (uses_it && status::ask(&cluster.config.mount).is_ok()).then_some(cluster)
 }
 

@@ -20,6 +20,7 @@ pub mod planted;
 mod quota;
 mod record;
 mod storage;
+pub mod text;
 mod time;
 mod timing;
 mod trash;

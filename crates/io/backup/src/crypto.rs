@@ -18,6 +18,7 @@ use std::path::{self, Path};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::{digest, hkdf, pbkdf2};
+use emberfs_types::text;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
@@ -66,10 +67,18 @@ impl Secret {
         let contents = fs::read(path).map_err(|error| {
             Error::Refused(format!("cannot read the key file {}: {error}", path.display()))
         })?;
-        match contents.trim_ascii() {
-            [] => Err(Error::Refused(format!("the key file {} is empty", path.display()))),
-            secret => Ok(Self(secret.into())),
+        let secret = Self(contents.trim_ascii().into());
+        if secret.as_text().0.is_empty() {
+            return Err(Error::Refused(format!("the key file {} is empty", path.display())));
         }
+        Ok(secret)
+    }
+
+    /// The key without what an editor may have added. One that is not text stays as it is.
+    #[must_use]
+    pub fn as_text(&self) -> Self {
+        let text = text::decode_lossy(&self.0);
+        if text.contains('\u{fffd}') { self.clone() } else { Self(text.trim().into()) }
     }
 
     /// Draws a new key.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{env, fmt, fs};
 
-use emberfs_types::VolumeId;
+use emberfs_types::{VolumeId, text};
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{self, Cipher, MasterKey, Secret};
@@ -34,10 +34,8 @@ impl Access {
     /// `/etc/emberfs/backup.env` supplies those that it lacks.
     pub fn from_env(url: String, secret: Secret) -> Self {
         let has_key = env::var_os("AWS_ACCESS_KEY_ID").is_some();
-        let file = fs::read_to_string(VARIABLES_FILE).ok().filter(|_| !has_key).unwrap_or_default();
-        let stored = file.lines().filter_map(|line| line.split_once('=')).map(|(name, value)| {
-            (name.trim().to_owned(), value.trim().trim_matches(['"', '\'']).to_owned())
-        });
+        let file = fs::read(VARIABLES_FILE).ok().filter(|_| !has_key).unwrap_or_default();
+        let stored = parse_variables(&file).into_iter();
         let own = env::vars_os()
             .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
         let variables = stored.chain(own).filter(|(name, _)| name.starts_with("AWS_"));
@@ -50,6 +48,16 @@ impl Access {
         let is_directory = !self.url.contains("://");
         if is_directory { Ok(()) } else { storage::expect_self_contained(&self.variables) }
     }
+}
+
+/// Reads lines of `NAME=value`, which may have been copied from a shell script.
+fn parse_variables(file: &[u8]) -> Vec<(String, String)> {
+    let variable = |line: &str| {
+        let (name, value) = line.trim().trim_start_matches("export ").split_once('=')?;
+        let value = value.split(" #").next()?.trim().trim_matches(['"', '\'']);
+        Some((name.trim().to_owned(), value.to_owned()))
+    };
+    text::decode_lossy(file).lines().filter_map(variable).collect()
 }
 
 impl fmt::Debug for Access {
@@ -97,7 +105,7 @@ impl Repository {
         }
         save_key()?;
         let salt = crypto::random_hex();
-        let key_check = MasterKey::derive(&access.secret, &salt).pseudonym(b"");
+        let key_check = MasterKey::derive(&access.secret.as_text(), &salt).pseudonym(b"");
         let checksum = Config::checksum(&salt, &key_check);
         let config = Config { format: FORMAT, salt, key_check, checksum };
         storage.put(CONFIG, serde_json::to_vec(&config).expect("it has only strings and numbers"))
@@ -109,7 +117,7 @@ impl Repository {
         let config = match storage.get(CONFIG) {
             Err(Error::Missing(_)) if has_backups(&storage).unwrap_or(false) => None,
             Err(Error::Missing(_)) => return Err(Error::NotARepository(access.url.clone())),
-            config => serde_json::from_slice::<Config>(&config?).ok(),
+            config => serde_json::from_str::<Config>(&text::decode_lossy(&config?)).ok(),
         };
         let config = config
             .filter(|config| config.checksum == Config::checksum(&config.salt, &config.key_check))
@@ -122,10 +130,11 @@ impl Repository {
         if config.format != FORMAT {
             return Err(Error::Format(config.format));
         }
-        let key = MasterKey::derive(&access.secret, &config.salt);
-        if key.pseudonym(b"") != config.key_check {
-            return Err(Error::WrongKey(access.url.clone()));
-        }
+        // Earlier releases have made repositories from the file's very bytes, with any byte order mark.
+        let spellings = [access.secret.as_text(), access.secret.clone()];
+        let mut keys = spellings.iter().map(|secret| MasterKey::derive(secret, &config.salt));
+        let key = keys.find(|key| key.pseudonym(b"") == config.key_check);
+        let key = key.ok_or_else(|| Error::WrongKey(access.url.clone()))?;
         Ok(Self { storage: Storage::connect(&access.url, &access.variables)?, key })
     }
 
@@ -353,6 +362,41 @@ impl VolumeStore<'_> {
         let name = self.object_name(id);
         let is_sound = crypto::hash(&self.storage().get(&name)?) == expected.hash;
         if is_sound { Ok(()) } else { Err(Error::Damaged(name)) }
+    }
+}
+
+#[test]
+fn variables_may_be_saved_as_for_a_shell_or_on_windows() {
+    let file = "\u{feff}A=1\r\n export B = 'x=#2' # the secret\r\n";
+    let expected = [("A", "1"), ("B", "x=#2")].map(|(name, value)| (name.into(), value.into()));
+    assert_eq!(parse_variables(file.as_bytes()), expected);
+}
+
+#[test]
+fn a_key_opens_its_repository_however_it_was_saved() {
+    let dir = tempfile::tempdir().unwrap();
+    let access = |repo: &str, key: &[u8]| {
+        fs::write(dir.path().join("key"), key).unwrap();
+        let secret = Secret::read(&dir.path().join("key")).unwrap();
+        Access::from_env(dir.path().join(repo).display().to_string(), secret)
+    };
+    let (marked, binary) = (b"\xef\xbb\xbfkey\r\n", b"\xff\xfe\x00\xd8\r\x80");
+    Repository::init(&access("new", marked), || Ok(())).unwrap();
+    let saved: [&[u8]; 4] = [b"key", marked, b"\xff\xfek\0e\0y\0\n\0", b"\xfe\xff\0k\0e\0y\0\n"];
+    for key in saved {
+        Repository::open(&access("new", key)).unwrap();
+    }
+    assert!(matches!(Repository::open(&access("new", b"kex")), Err(Error::WrongKey(_))));
+
+    // This is how release 0.5 made a repository.
+    for key in [&marked[..], binary] {
+        let (access, salt) = (access("new", key), crypto::random_hex());
+        let key_check = MasterKey::derive(&access.secret, &salt).pseudonym(b"");
+        let checksum = Config::checksum(&salt, &key_check);
+        let config = serde_json::to_string(&Config { format: FORMAT, salt, key_check, checksum });
+        fs::write(dir.path().join("new/config"), format!("\u{feff}{}\r\n", config.unwrap()))
+            .unwrap();
+        Repository::open(&access).unwrap();
     }
 }
 

@@ -32,7 +32,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use emberfs_types::{ClusterId, NodeId, Placement, VolumeId};
+use emberfs_types::{ClusterId, NodeId, Placement, VolumeId, text};
 use etcd_client::{
     AlarmAction, AlarmType, Certificate, Client, Compare, CompareOp, ConnectOptions, GetOptions,
     GetResponse, Identity, KeyValue, StatusResponse, TlsOptions, Txn, TxnOp, TxnOpResponse,
@@ -564,7 +564,7 @@ fn puts(keys: impl IntoIterator<Item = String>, value: &[u8]) -> Vec<TxnOp> {
 fn connect_options(settings: &EtcdSettings) -> Result<ConnectOptions, Error> {
     let wrong = |what: &str| Err(Error::Settings(what.into()));
     let read = |field: &str, path: &Path| {
-        std::fs::read_to_string(path).map_err(|error| {
+        std::fs::read(path).and_then(text::decode).map_err(|error| {
             Error::Settings(format!("cannot read `{field}`, {}: {error}", path.display()))
         })
     };

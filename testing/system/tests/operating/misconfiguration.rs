@@ -132,3 +132,18 @@ fn a_change_that_fails_only_when_it_is_tried_does_not_stop_the_node() {
     cluster.reload(2).unwrap();
     wait_for_status(&cluster, &[], 0, "healthy");
 }
+
+#[test]
+fn a_node_runs_with_files_that_were_saved_on_windows() {
+    let cluster = crate::healthy_cluster();
+    for name in ["config.toml", "ca.pem", "node.pem", "node.key"] {
+        let file = cluster.node_dir(2).join(name);
+        let text = format!("\u{feff}{}", fs::read_to_string(&file).unwrap().replace('\n', "\r\n"));
+        fs::write(file, text.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>())
+            .unwrap();
+    }
+    let mut doctor = Command::new(*EMBERFS);
+    doctor.arg("doctor").arg("--config").arg(cluster.node_dir(2).join("config.toml"));
+    expect(&mut doctor, 0, &["the peers will accept"]);
+    cluster.emberfs(&[&"keys", &"reload", &cluster.mount(2)]).unwrap();
+}
