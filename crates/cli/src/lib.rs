@@ -5,6 +5,10 @@
 //!
 //! The public items are those that `emberfs-lab` needs to set up its development cluster.
 
+// Its printing macros do not panic if the reader has gone or the disk is full.
+#[macro_use]
+extern crate emberfs_host;
+
 mod accept_loss;
 mod backup;
 mod cluster;
@@ -48,8 +52,9 @@ mod volume_of;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
+use emberfs_host::console;
 use emberfs_types::NodeId;
 use rustix::fs::Mode;
 use rustix::process::umask;
@@ -196,8 +201,17 @@ enum Command {
 
 /// Runs the command that the process's arguments give.
 pub fn main() -> ExitCode {
-    let Arguments { remote, command } = Arguments::parse();
-    exit_code(match (remote, command) {
+    let Arguments { remote, command } = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(usage) => return show_usage(&usage),
+    };
+    // These give the usual code of a failure another meaning.
+    let failure = match command {
+        Command::Status(_) => status::NO_ANSWER,
+        Command::Fsck(_) => fsck::Verdict::Unknown as u8,
+        _ => 1,
+    };
+    let outcome = match (remote, command) {
         (Some(dir), Command::Keys(keys::Command::Reload { .. })) => remote::run(&dir, None),
         // These need the authority's key, which is on this machine.
         (None, command)
@@ -209,15 +223,15 @@ pub fn main() -> ExitCode {
             | Command::Migrate(_)),
         ) => run(command),
         (Some(dir), Command::Node(command)) => remote::run(&dir, command.forgets()),
-        // These give the usual code of a failure another meaning.
-        (Some(dir), Command::Status(_)) => {
-            return exit_code_or(status::NO_ANSWER, remote::run(&dir, None));
-        }
-        (Some(dir), Command::Fsck(_)) => {
-            return exit_code_or(fsck::Verdict::Unknown as u8, remote::run(&dir, None));
-        }
         (Some(dir), _) => remote::run(&dir, None),
-    })
+    };
+    exit_code_or(failure, outcome)
+}
+
+/// Prints the help, the version or a mistake in the arguments, and returns the code to exit with.
+pub fn show_usage(usage: &clap::Error) -> ExitCode {
+    console::note(usage.print());
+    exit_code(Ok(if usage.use_stderr() { 2.into() } else { ExitCode::SUCCESS }))
 }
 
 /// Prints a command's error, if it has failed, and returns the code to exit with.
@@ -226,10 +240,17 @@ pub fn exit_code(outcome: Result<ExitCode>) -> ExitCode {
 }
 
 fn exit_code_or(failure: u8, outcome: Result<ExitCode>) -> ExitCode {
-    outcome.unwrap_or_else(|error| {
-        eprintln!("emberfs: {}", show::safe_lines(&format!("{error:#}")));
-        failure.into()
-    })
+    let report = |outcome: Result<ExitCode>| {
+        outcome.unwrap_or_else(|error| {
+            eprintln!("emberfs: {}", show::safe_lines(&format!("{error:#}")));
+            failure.into()
+        })
+    };
+    let code = report(outcome);
+    let written = console::finish().context("the command has run, but some of its output is lost");
+    // A code that already tells of trouble says more.
+    let ending = report(written.map(|()| code));
+    if code == ExitCode::SUCCESS { ending } else { code }
 }
 
 fn run(command: Command) -> Result<ExitCode> {
@@ -285,8 +306,7 @@ pub fn list<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
 
 /// Prints what may be long. A reader that stops early, such as `head`, is no error.
 pub fn print(text: &str) {
-    use std::io::Write;
-    let _ = writeln!(std::io::stdout(), "{}", show::safe_lines(text.trim_end()));
+    println!("{}", show::safe_lines(text.trim_end()));
 }
 
 /// The configuration that the Debian package's unit runs the node with, if this machine has one.

@@ -5,6 +5,10 @@
 //! ordinary libc calls, so `LD_PRELOAD` applies to them. Every byte that was confirmed to them is
 //! read back and checked.
 
+// Its printing macros do not panic if the reader has gone or the disk is full.
+#[macro_use]
+extern crate emberfs_host;
+
 mod dovecot;
 mod faults;
 mod floor;

@@ -16,6 +16,10 @@
 
 #![forbid(unsafe_code)]
 
+// Its printing macros do not panic if the reader has gone or the disk is full.
+#[macro_use]
+extern crate emberfs_host;
+
 mod bit_rot;
 mod client;
 mod clients;

@@ -30,7 +30,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    emberfs::exit_code(run(Command::parse()))
+    match Command::try_parse() {
+        Ok(command) => emberfs::exit_code(run(command)),
+        Err(usage) => emberfs::show_usage(&usage),
+    }
 }
 
 fn run(command: Command) -> Result<ExitCode> {

@@ -1,10 +1,11 @@
-//! The machine that a node runs on: its clock, and the processes that call the file system.
+//! The machine that a node runs on: its clock, a command's output, and the processes that call the file system.
 //!
 //! The mount and the library's server both build on this crate, so that they give one name to each
 //! process and each open file. Nothing here waits for a process, which may itself be waiting for the node.
 
 mod bulk_processors;
 mod clock;
+pub mod console;
 mod fail_stop;
 mod handles;
 mod idle_processors;

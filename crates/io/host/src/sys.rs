@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::io;
+use std::os::fd::{IntoRawFd, OwnedFd};
 use std::time::Duration;
 
 /// Whether `tid` is now a thread of the process `pid`.
@@ -11,6 +12,13 @@ pub fn is_thread_of(tid: u32, pid: u32) -> bool {
     let result = unsafe { libc::syscall(libc::SYS_tgkill, pid, tid, 0) };
     // A thread that this user may not signal exists all the same.
     result == 0 || io::Error::last_os_error().raw_os_error() == Some(libc::EPERM)
+}
+
+/// Closes a descriptor. Dropping it would discard the error of a delayed write.
+pub fn close(file: OwnedFd) -> io::Result<()> {
+    // SAFETY: the descriptor is ours, and nothing uses it afterwards.
+    let result = unsafe { libc::close(file.into_raw_fd()) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// Lowers this thread's priority. A failure affects only speed, so it is ignored.

@@ -10,6 +10,7 @@ mod guides;
 mod keys;
 mod misconfiguration;
 mod monitoring;
+mod output;
 mod package;
 mod screens;
 
