@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::process::Command;
 
 use emberfs_admin::Config;
 use emberfs_harness::{Cluster, wait_for};
 use emberfs_system::EMBERFS;
 
-use crate::{SMALL, get, healthy_cluster, outcome};
+use crate::{SMALL, expect, get, healthy_cluster, outcome};
 
 fn reconfigure(cluster: &Cluster, node: u32, change: impl FnOnce(&mut Config)) {
     let file = cluster.node_dir(node).join("config.toml");
@@ -135,7 +136,7 @@ fn a_change_that_fails_only_when_it_is_tried_does_not_stop_the_node() {
 
 #[test]
 fn a_node_runs_with_files_that_were_saved_on_windows() {
-    let cluster = crate::healthy_cluster();
+    let cluster = healthy_cluster();
     for name in ["config.toml", "ca.pem", "node.pem", "node.key"] {
         let file = cluster.node_dir(2).join(name);
         let text = format!("\u{feff}{}", fs::read_to_string(&file).unwrap().replace('\n', "\r\n"));
