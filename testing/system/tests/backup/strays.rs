@@ -62,6 +62,6 @@ fn other_programs_files_change_no_answer_and_are_left_alone() {
     let new = repo.path("new");
     fs::create_dir_all(new.join("manifests")).unwrap();
     litter(&new);
-    Repo { url: new.display().to_string(), dir: tempfile::tempdir().unwrap(), variables: vec![] }
-        .init();
+    fs::remove_file(repo.path("key")).unwrap();
+    Repo { url: new.display().to_string(), ..repo }.init();
 }
