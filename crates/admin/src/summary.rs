@@ -31,9 +31,9 @@ pub struct Summary {
     pub serves: Vec<(VolumeId, Option<VolumeSpace>)>,
     /// Which certificates it uses and trusts.
     pub keys: Option<emberfs_net::KeyStatus>,
-    /// Its fail-stop programs and lock files, as far as they are [comparable](Protections::comparable).
+    /// Its fail-stop programs and lock files. Release 0.5 leaves some out.
     pub protections: Option<Protections>,
-    /// All of them. Release 0.4 does not send these.
+    /// All of them.
     pub whole_protections: Option<Protections>,
     /// Whether it serves its mount without its copies, since its disk has failed.
     pub lacks_disk: bool,
@@ -43,9 +43,9 @@ pub struct Summary {
     pub hears: BTreeSet<NodeId>,
     /// The other copies of its volumes that have not answered the probe which an earlier query caused. A status lacks it.
     pub silent_peers: BTreeSet<NodeId>,
-    /// How many such probes the map has answered. A status lacks it, and so does release 0.4.
+    /// How many such probes the map has answered. A status lacks it.
     pub map_answers: Option<u64>,
-    /// The nodes whose copies it refuses, because the map has them as given up. A status lacks it, and so does release 0.4.
+    /// The nodes whose copies it refuses, because the map has them as given up. A status lacks it.
     pub barred: Option<Vec<NodeId>>,
     /// The nodes that have a replica of a volume that it serves, or are being given one. The map learns that later.
     pub replica_nodes: BTreeSet<NodeId>,
@@ -86,7 +86,7 @@ impl From<&Status> for Summary {
             available_bytes: status.space.available,
             disk_full: status.engine.replication.space_low,
             keys: status.keys.clone(),
-            protections: status.protections.clone().map(Protections::comparable),
+            protections: status.protections.clone(),
             whole_protections: status.protections.clone(),
             lacks_disk: status.absence.is_some(),
             problems: status.problems(),

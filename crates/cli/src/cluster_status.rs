@@ -6,7 +6,7 @@ use std::fmt::Write;
 
 use anyhow::{Context, Result, ensure};
 use emberfs_admin::health::{Health, Problem};
-use emberfs_admin::summary::{PROBE_WAIT, Summary};
+use emberfs_admin::summary::PROBE_WAIT;
 use emberfs_admin::{Protections, Protocol, Rebuilds};
 use emberfs_types::{Member, MemberState, NodeId, Placement, Version, VolumeId, VolumeSpace};
 use serde::Serialize;
@@ -215,13 +215,9 @@ fn add_cut_links(
     Ok(())
 }
 
-/// Each node's lists, whole unless some node runs a release with other defaults.
+/// Each node's lists.
 fn protections(survey: &Survey) -> BTreeMap<NodeId, &Protections> {
-    let each = |pick: fn(&Summary) -> Option<&Protections>| {
-        survey.answers().map(move |(node, summary)| Some((node, pick(summary)?)))
-    };
-    let whole = each(|it| it.whole_protections.as_ref()).collect::<Option<_>>();
-    whole.unwrap_or_else(|| each(|it| it.protections.as_ref()).flatten().collect())
+    survey.answers().filter_map(|(node, it)| Some((node, it.whole_protections.as_ref()?))).collect()
 }
 
 /// The lists that most nodes have.

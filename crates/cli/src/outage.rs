@@ -219,7 +219,7 @@ impl OkToStop {
             let survey = Survey::take(&cluster.config, &members)?;
             let readers = survey.answers().filter(|&(node, it)| {
                 it.map_answers
-                    .is_none_or(|now| counts.insert(node, now).is_some_and(|was| now > was))
+                    .is_some_and(|now| counts.insert(node, now).is_some_and(|was| now > was))
             });
             has_read_map.extend(readers.map(|(node, _)| node));
             let lack_of_map = |reaches_map: &dyn Fn(NodeId, &Summary) -> bool| {

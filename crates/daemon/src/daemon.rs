@@ -104,7 +104,7 @@ fn live(config: Result<Config, Error>, path: &Path) -> Result<(), (Exit, Error)>
 /// Also returns since when calls may have been waiting, which is later than `since` if none is.
 fn start(config: &Config, path: &Path, since: Instant) -> Result<(Core, Instant), Error> {
     if env::var_os(GATE_VARIABLE).is_none_or(|it| it != "1") {
-        return Err(Error::MountLacksGate);
+        return Err(Error::OldSupervisor);
     }
     let device = io::stdin().as_fd().try_clone_to_owned()?;
     // Every step that uses a disk belongs in here, since the disk may hang.

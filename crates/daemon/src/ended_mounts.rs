@@ -27,6 +27,11 @@ pub struct Mounts {
     all: Vec<(Handle, u64)>,
 }
 
+/// Fails if the supervisor that runs in this directory is older than release 0.5, which began to keep the record.
+pub fn expect_recent_supervisor(runtime_dir: &Path) -> Result<(), Error> {
+    dirs::exists(&runtime_dir.join(RECORD))?.then_some(()).ok_or(Error::OldSupervisor)
+}
+
 /// Dropping this ends the watches, so a start that fails does that too. It can wait for other processes.
 pub struct UntoldWatches(Mounts);
 

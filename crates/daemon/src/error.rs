@@ -27,7 +27,9 @@ pub enum Exit {
 #[expect(missing_docs, reason = "the messages say it")]
 pub enum Error {
     /// A reload cannot replace the supervisor.
-    #[error("the node's supervisor is still of release 0.2: run `systemctl restart emberfs`")]
+    #[error(
+        "the node's supervisor is older than release 0.5, and a reload keeps it: stop the mail software, and run `systemctl restart emberfs`"
+    )]
     OldSupervisor,
     #[error(transparent)]
     Config(#[from] ConfigError),
@@ -123,8 +125,6 @@ pub enum Error {
          CONFIG_FANOTIFY_ACCESS_PERMISSIONS, and cannot run in a user namespace"
     )]
     Gate(io::Error),
-    #[error("the mount was made without the gate, which a reload cannot add: restart the node")]
-    MountLacksGate,
     #[error(transparent)]
     Mount(#[from] emberfs_fuse::MountError),
     #[error(transparent)]

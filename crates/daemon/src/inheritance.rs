@@ -10,8 +10,6 @@ use crate::Error;
 
 /// Holds the supervisor's pid, in the environment of a daemon. Its standard input is `/dev/fuse`.
 pub const SUPERVISOR_VARIABLE: &str = "EMBERFS_SUPERVISOR";
-/// Tells a daemon of release 0.3, after a rollback, that its standard output is the [`log_keeper`].
-pub const KEEPER_VARIABLE: &str = "EMBERFS_LOG_KEEPER";
 /// Is 1 in the environment of a daemon whose mount has a gate.
 pub const GATE_VARIABLE: &str = "EMBERFS_GATE";
 

@@ -55,6 +55,7 @@ use emberfs_admin::Config;
 
 pub use dirs::remove_runtime;
 pub use disk_presence::Disks;
+pub use ended_mounts::expect_recent_supervisor;
 pub use error::Error;
 pub use identity::{check_identities, expect_id};
 pub use migration::{MigratingDirs, raise_version};

@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use emberfs_shm::{Appended, Request, now};
-use emberfs_types::{Instant, Version, WAIT_MAX};
+use emberfs_types::{Instant, WAIT_MAX};
 
 use crate::connection::Connection;
 use crate::open_file::{Offset, OpenFile};
@@ -39,7 +39,7 @@ impl OpenFile<'_> {
     pub fn log_append(&self, offset: &Offset, data: &[IoSlice], len: usize) -> Option<()> {
         let connection = self.connection;
         let is_worth_it = len <= LOGGED_MAX && !offset.lazy.appends_wait.load(Relaxed);
-        (is_worth_it && connection.version >= Version::V3).then_some(())?;
+        is_worth_it.then_some(())?;
         let (open, epoch, token, generation) = self.permission_to_log()?;
         let mut last = connection.last_append.try_lock().ok()?;
         connection.collect(&mut last).then_some(())?;

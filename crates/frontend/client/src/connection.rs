@@ -17,7 +17,7 @@ use emberfs_shm::{
     Bell, ControlView, Counter, ExecCookie, FileCall, Generation, Handshake, Outcome, Probe,
     Published, Refusal, Request, Ringer, Sender, Waiter, Woken, now,
 };
-use emberfs_types::{Errno, Instant, ShardId, Version, VolumeId, WAIT_MAX};
+use emberfs_types::{Errno, Instant, ShardId, VolumeId, WAIT_MAX};
 use rustix::event::Timespec;
 use rustix::fs::OFlags;
 use rustix::io::Errno as Raw;
@@ -105,8 +105,7 @@ pub struct ChannelSlot {
 pub struct Connection {
     pub sender: Sender,
     pub control: ControlView,
-    /// A daemon of release 0.3 has no doorbell but the socket.
-    ringer: Option<Ringer>,
+    ringer: Ringer,
     bell: Bell,
     pub cache: ProcessCache,
     /// Tells this connection from the process's others. It is never zero.
@@ -114,8 +113,6 @@ pub struct Connection {
     pub key: ChannelKey,
     /// The node's name for the channel.
     pub channel: u32,
-    /// The newest version whose requests the node may be sent.
-    pub version: Version,
     /// The user who runs the node.
     owner: u32,
     pub fail_stop: bool,
@@ -286,17 +283,12 @@ impl Connection {
         // Each descriptor is closed once it is mapped, since the process may have few to spare.
         let control = ControlView::map({ control }.as_fd()).ok()?;
         (control.device() == key.mount.device).then_some(())?;
-        let ringer = if handshake.has_doorbell() {
-            Handshake::wait(sys::borrow(socket.number()?));
-            let [doorbell, waker] = socket.with(Handshake::receive_doorbell)??;
-            let ringer = Ringer::map({ doorbell }.as_fd()).ok()?;
-            // The connection's number may be the only high one that the program has left us.
-            socket.close();
-            socket.keep(waker.as_fd())?;
-            Some(ringer)
-        } else {
-            None
-        };
+        Handshake::wait(sys::borrow(socket.number()?));
+        let [doorbell, waker] = socket.with(Handshake::receive_doorbell)??;
+        let ringer = Ringer::map({ doorbell }.as_fd()).ok()?;
+        // The connection's number may be the only high one that the program has left us.
+        socket.close();
+        socket.keep(waker.as_fd())?;
         let cache = ProcessCache::new()?;
         HISTORY.forget();
         if handshake.fail_stop {
@@ -312,7 +304,6 @@ impl Connection {
             serial: SERIAL.fetch_add(1, Relaxed),
             key,
             channel: handshake.channel,
-            version: handshake.version,
             fail_stop: handshake.fail_stop,
             _cookie: sys::preserving_errno(|| ExecCookie::new(handshake.channel).ok()),
             staging: Mutex::new(()),
@@ -351,17 +342,6 @@ impl Connection {
         Some(())
     }
 
-    /// Asks through the exit guard for the commit of a lazy file's changes. `None` if the node cannot be asked so.
-    pub fn flush_through_mount(&self, process: &Process, open: emberfs_shm::OpenId) -> Served<()> {
-        self.guard_exit(process)?;
-        let guard = self.key.lock_owner().number()?;
-        let range = emberfs_shm::FlushProbe(open).range();
-        let answer = sys::lock(sys::borrow(guard), libc::F_UNLCK, range);
-        // Another thread may have taken the number for a file of the program's.
-        (self.key.lock_owner().number() == Some(guard)).then_some(())?;
-        matches!(answer, Ok(()) | Err(libc::EIO)).then(|| answer.map_err(Errno))
-    }
-
     /// Publishes a write that nobody will wait for. Returns whether it did.
     pub fn log(&self, request: &Request, payload: &[IoSlice], generation: Generation) -> bool {
         self.sender.log(request, payload, generation).map(|it| self.announce(it)).is_ok()
@@ -371,7 +351,7 @@ impl Connection {
     pub fn tell(&self, request: &Request) -> Option<()> {
         let published = Retry::Briefly.publish(|| self.sender.tell(request))?;
         if published.is_idle {
-            self.ring();
+            self.ringer.ring(self.bell);
         }
         if self.control.is_asleep() && !matches!(request, Request::Close { .. }) {
             self.wake_node();
@@ -468,10 +448,9 @@ impl Connection {
     /// program has closed it, or to get retired slots back once the daemon has thawed.
     fn is_usable(&self) -> bool {
         let has_thawed = self.frozen_at.load(Relaxed) != u64::MAX && !self.is_frozen();
-        let needs_socket = self.control.is_asleep() || self.ringer.is_none();
         if self.control.is_dead()
             || has_thawed
-            || (needs_socket && self.key.socket().number().is_none())
+            || (self.control.is_asleep() && self.key.socket().number().is_none())
         {
             self.sender.close();
         }
@@ -480,18 +459,10 @@ impl Connection {
 
     fn announce(&self, published: Published) {
         if published.is_idle {
-            self.ring();
+            self.ringer.ring(self.bell);
         }
         if self.control.is_asleep() {
             self.wake_node();
-        }
-    }
-
-    /// Has the node look at the log, which is idle.
-    fn ring(&self) {
-        match &self.ringer {
-            Some(ringer) => ringer.ring(self.bell),
-            None => _ = self.wake_node(),
         }
     }
 
@@ -617,7 +588,7 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.sender.close();
-        self.ring();
+        self.ringer.ring(self.bell);
     }
 }
 

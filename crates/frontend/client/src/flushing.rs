@@ -6,7 +6,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use emberfs_shm::{FileCall, Request};
-use emberfs_types::Version;
 
 use crate::Served;
 use crate::connection::{Retry, done};
@@ -46,11 +45,6 @@ pub fn flush(lazy: &Lazy) -> Served<()> {
     }
     let request = Request::File { file: lazy.file(), open: lazy.open(), call: FileCall::Flush };
     lazy.process.serve(lazy.key(), |connection| {
-        if connection.version < Version::V4 {
-            return lazy
-                .changes
-                .commit(|| connection.flush_through_mount(lazy.process, lazy.open()));
-        }
         lazy.changes.commit(|| done(connection.ask(&request, &[], Retry::Briefly)?.outcome))
     })
 }

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use emberfs_shm::{FileCall, Outcome, Probe, Request, now};
-use emberfs_types::{CALL_DEADLINE, Errno, Version, WAIT_MAX};
+use emberfs_types::{CALL_DEADLINE, Errno, WAIT_MAX};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, StatxFlags};
 use rustix::fs::{fcntl_setfl, fstat, open, seek, statx};
 use rustix::io::{Errno as Raw, FdFlags, fcntl_getfd};
@@ -203,13 +203,11 @@ fn failure(error: Raw) -> Errno {
 pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Errno> {
     let (mount, flags) = (lazy.key().mount, status_flags(lazy) | OFlags::CLOEXEC);
     let probe = Probe::Upgrade { file: lazy.file(), open: lazy.open() };
-    let connection = || process.with_connection(lazy.key(), |it| Some((it.serial, it.version)));
+    let connection = || process.with_connection(lazy.key(), |it| Some(it.serial));
     let open = |flags| process.mounts.open_probe(mount, &[probe], flags);
     let before = connection();
     let must_walk = flags.contains(OFlags::NOFOLLOW);
-    // A node of release 0.4 forgets an upgrade at the thread's next lookup.
-    let may_walk = before.is_some_and(|(_, version)| version >= Version::V4);
-    let named = (may_walk || !must_walk).then(|| find_by_kept_path(lazy)).flatten();
+    let named = (before.is_some() || !must_walk).then(|| find_by_kept_path(lazy)).flatten();
     let by_name = named.and_then(|named| {
         // The node takes the thread's next open of the file for the upgrade.
         open(OFlags::PATH | OFlags::CLOEXEC).ok()?;

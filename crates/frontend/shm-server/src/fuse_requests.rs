@@ -8,7 +8,7 @@
 //! because the kernel accepts the size in a reply to a create even if it knows a newer one.
 
 use emberfs_host::Origin;
-use emberfs_shm::{FlushProbe, LockProbe, OpenId, Probe};
+use emberfs_shm::{LockProbe, OpenId, Probe};
 use emberfs_types::{
     Answer, Call, CallId, Caller, Cookie, Errno, FileId, Handle, Inode, InodeId, Kind, Lock,
     LockMode, LockOwner, Op, ProcessId, R_OK, Recipient, Reply, ShardId, Timestamp, VolumeId, W_OK,
@@ -195,38 +195,12 @@ impl Server {
         if let Some((process, open, thread)) = self.upgrades.opening.remove(&id)
             && answer.is_ok()
         {
-            self.guard_upgrade(process, open);
             self.open_files.upgrade(open, thread);
             self.upgrades.forget(process, open);
             if let Some(channel) = self.newest_channel(process) {
                 channel.upgrades += 1;
             }
         }
-    }
-
-    /// Until version 3 the next daemon may be of release 0.3, which cannot read our records of upgrades. It would
-    /// let the upgrade's close drop a lock that another thread had just taken, so it must fence the process.
-    fn guard_upgrade(&mut self, process: ProcessId, open: OpenId) {
-        if (self.node.version)() < emberfs_types::Version::V3
-            && let Some(entry) = self.open_files.get(process, open)
-            && entry.is_lazy()
-            && !entry.open.is_directory
-            && emberfs_host::ProcStatus::has_several_threads(process.pid)
-        {
-            let volume = entry.open.file.volume;
-            match self.logs.factory.create_doubt(process, volume) {
-                Ok(path) => entry.doubt = Some(path),
-                Err(_) => {
-                    self.outputs.push(crate::Output::Loss(crate::Loss::Doubt(process, volume)));
-                }
-            }
-        }
-    }
-
-    /// The processes whose next close of some file is only the end of an upgrade. A daemon without
-    /// their records would take it for a real one, and drop their `fcntl` locks on that file.
-    pub fn upgrading(&self) -> impl Iterator<Item = (ProcessId, VolumeId)> {
-        self.open_files.upgrading()
     }
 
     /// Whether an open file is a lazy one of this process, which no other can share.
@@ -331,15 +305,6 @@ impl Server {
                 self.hold_close(id, call.caller.process, origin.thread, *lock);
                 return Intercepted::Held;
             }
-            &Op::Lock { lock: Lock { mode: LockMode::Unlocked, start, end, .. }, .. }
-                if let Some(FlushProbe(open)) = FlushProbe::from_range(start, end)
-                    && let Some(entry) = self.open_files.get(call.caller.process, open) =>
-            {
-                let OpenFile { process, file, handle, .. } = entry.open;
-                let open = Some((file, handle));
-                self.outputs.push(crate::Output::Close { id, process, open, began: self.now });
-                return Intercepted::Held;
-            }
             _ => Err(Errno::EPERM),
         })
     }
@@ -405,32 +370,5 @@ impl Server {
             .upgrades
             .ends_inherited(process, thread, file, id)
             .then_some(Ok(Reply::Done))
-    }
-}
-
-/// V21.
-#[test]
-fn at_version_2_a_crash_during_an_upgrade_fences_a_process_with_threads() {
-    use emberfs_types::Version;
-
-    let (_keeps_thread, waits) = std::sync::mpsc::channel::<()>();
-    std::thread::spawn(move || waits.recv());
-    let (process, file) = (ProcessId { pid: std::process::id(), started: 0 }, FileId::ROOT);
-    for (version, has_ended) in [(Version::V2, false), (Version::V2, true), (Version::V3, false)] {
-        let dir = tempfile::tempdir().unwrap();
-        let processes = std::sync::Mutex::new(emberfs_host::Processes::new().unwrap());
-        let node = crate::NodeWide::new(None, processes.into(), move || version).unwrap().into();
-        let (path, (spin, fail_stop)) = (dir.path(), Default::default());
-        let mut server = Server::start(ShardId::FIRST, path, path, spin, fail_stop, node).unwrap();
-        let lazy = OpenFile { process, file, handle: Handle(1), access: 0, is_directory: false };
-        let open = server.open_files.add_lazy(lazy);
-        server.upgrades.opening.insert(CallId(1), (process, open, 7));
-        server.observe(CallId(1), &Ok(Reply::Done));
-        if has_ended {
-            server.open_files.end_upgrade(open, CallId(2));
-        }
-        let left = crate::logs::Logs::open(path, ShardId::FIRST, None).unwrap().read_leftovers();
-        let is_fenced = left.unwrap() == [crate::Loss::Doubt(process, file.volume)];
-        assert_eq!(is_fenced, version == Version::V2 && !has_ended);
     }
 }

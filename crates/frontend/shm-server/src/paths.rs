@@ -196,14 +196,6 @@ impl Server {
                 engine.note_declined(job.walk.caller());
                 Outcome::Declined
             }
-            // An older library leaves its changes there to the kernel, and would then need a path to the directory.
-            Conclusion::Opened { inode, .. }
-                if inode.kind == Kind::Directory
-                    && !self.channel(id).log.receiver.guards_paths() =>
-            {
-                engine.note_declined(job.walk.caller());
-                Outcome::Declined
-            }
             Conclusion::Failed(errno) => Outcome::Failed(errno),
             Conclusion::Done => Outcome::Done,
             Conclusion::Found(file, inode) => Outcome::Found(file, inode),

@@ -229,8 +229,8 @@ mod tests {
     const REQUEST: Request =
         Request::File { file: FileId::ROOT, open: OpenId(1), call: FileCall::Sync };
 
-    /// A server, and a connection to it with its log.
-    fn connect(path: &Path) -> (Server, UnixStream, Sender) {
+    /// A server, a way to ring its bell and wake it, and a log.
+    fn connect(path: &Path) -> (Server, impl Fn(), Sender) {
         let processes = Arc::new(Mutex::new(Processes::new().unwrap()));
         let node = NodeWide::new(None, processes, || Version::NEWEST).unwrap();
         let fail_stop = FailStop::default();
@@ -239,19 +239,23 @@ mod tests {
                 .unwrap();
         let socket = UnixStream::connect(path.join(emberfs_shm::SOCKET)).unwrap();
         recv(&socket, &mut [0], RecvFlags::PEEK).unwrap();
-        let sender =
-            Sender::map(Handshake::receive(socket.as_fd()).unwrap().1.log.as_fd()).unwrap();
-        (server, socket, sender)
+        let (Handshake { bell, .. }, files) = Handshake::receive(socket.as_fd()).unwrap();
+        let sender = Sender::map(files.log.as_fd()).unwrap();
+        let ring = move || {
+            emberfs_shm::Ringer::map(files.doorbell.as_fd()).unwrap().ring(bell);
+            rustix::io::write(&files.socket, &bell.datagram()).unwrap();
+        };
+        (server, ring, sender)
     }
 
     #[test]
-    fn a_byte_on_a_connection_rings_its_bell_and_wakes_the_shard_even_while_that_stops() {
+    fn a_bell_wakes_the_shard_even_while_that_stops() {
         let dir = tempfile::tempdir().unwrap();
-        let (mut server, socket, sender) = connect(dir.path());
+        let (mut server, ring, sender) = connect(dir.path());
         let _waiter = sender.ask(&REQUEST, &[]).unwrap();
         server.arrivals.stop();
         assert!(!server.has_records());
-        rustix::io::write(&socket, &[0]).unwrap();
+        ring();
         let limit = Timespec { tv_sec: 60, tv_nsec: 0 };
         assert_eq!(poll(&mut [PollFd::new(&server, PollFlags::IN)], Some(&limit)), Ok(1));
         assert!(server.has_records());
@@ -261,12 +265,12 @@ mod tests {
     fn a_stopped_server_is_unsettled_by_a_record_but_not_by_a_bell() {
         for has_record in [false, true] {
             let dir = tempfile::tempdir().unwrap();
-            let (mut server, socket, sender) = connect(dir.path());
+            let (mut server, ring, sender) = connect(dir.path());
             let _waiter = has_record.then(|| sender.ask(&REQUEST, &[]).unwrap());
             server.adopt_arrivals();
             server.stop();
             while server.poll().is_some() {}
-            rustix::io::write(&socket, &[0]).unwrap();
+            ring();
             let limit = Timespec { tv_sec: 60, tv_nsec: 0 };
             assert_eq!(poll(&mut [PollFd::new(&server, PollFlags::IN)], Some(&limit)), Ok(1));
             assert!(server.polling.is_ringing());

@@ -22,7 +22,6 @@ use tracing::{debug, warn};
 use crate::channel::Channel;
 use crate::credentials::Host;
 use crate::logs::LogFactory;
-use crate::relay::Waker;
 use crate::shares::{Shares, Tenant};
 use crate::status::program_name;
 use crate::{Fallback, NodeWide, sys};
@@ -43,7 +42,6 @@ pub struct Registrar {
     pub doorbell: OwnedFd,
     /// The path of the socket that wakes the shard.
     pub waker: PathBuf,
-    pub relayed: Arc<Waker>,
 }
 
 /// The shard's end. Dropping it ends the thread.
@@ -183,8 +181,7 @@ impl Registrar {
                 doorbell: self.doorbell.as_fd(),
                 socket: waker.as_fd(),
             };
-            let is_kept = self.node.relay.keep(socket, bell, self.relayed.clone()).is_some();
-            let oldest = if is_kept { Version::V2 } else { Version::V3 };
+            let oldest = Version::OLDEST_RUNNABLE;
             let handshake = Handshake { oldest, version, channel: id.0, bell, fail_stop, now };
             // If this fails, the shard finds that nobody has taken the channel.
             _ = handshake.send(socket, &files);

@@ -10,9 +10,7 @@
 use std::path::{Path, PathBuf};
 
 use emberfs_journal::{MappedRecoveryTable, OpenError};
-use emberfs_types::{
-    CallId, FileId, Handle, ProcessId, RECOVERY_ENTRY_MAX, RecoveryTable, ShardId,
-};
+use emberfs_types::{CallId, FileId, ProcessId, RECOVERY_ENTRY_MAX, RecoveryTable, ShardId};
 
 use crate::open_files::{OpenFile, RECOVERY_TABLE_SLOTS};
 
@@ -21,8 +19,6 @@ type Record = (OpenFile, u32, Option<u64>);
 
 /// The thread in the record of a registration. No caller has this id.
 const NO_THREAD: u32 = u32::MAX;
-
-const SMALL_TABLE_SLOTS: u32 = 1024;
 
 pub struct UpgradeRecords {
     table: MappedRecoveryTable,
@@ -34,32 +30,11 @@ pub fn directory(runtime_dir: &Path, shard: ShardId) -> PathBuf {
     runtime_dir.join(["upgrades", shard.suffix()].concat())
 }
 
-/// The upgrades whose close is still due, if the table is one of release 0.3. That names no handles, so
-/// such a record lasts as long as its process.
-fn unfinished_in_small_table(dir: &Path) -> Result<Vec<Record>, OpenError> {
-    let table = MappedRecoveryTable::with_slots(dir, SMALL_TABLE_SLOTS)?;
-    let convert = |slot| {
-        let (process, thread, file, close): (_, _, _, Option<u64>) =
-            postcard::from_bytes(&table.get(slot)?).ok()?;
-        let open = OpenFile { process, file, handle: Handle(0), access: 0, is_directory: false };
-        close.is_none().then_some((open, thread, None))
-    };
-    let count = if table.slots() == SMALL_TABLE_SLOTS { SMALL_TABLE_SLOTS } else { 0 };
-    Ok((0..count).filter_map(convert).collect())
-}
-
 impl UpgradeRecords {
-    pub fn recover(
-        runtime_dir: &Path,
-        shard: ShardId,
-        lazy_files: &impl RecoveryTable,
-    ) -> Result<Self, OpenError> {
+    pub fn recover(runtime_dir: &Path, shard: ShardId) -> Result<Self, OpenError> {
         let dir = directory(runtime_dir, shard);
-        let unfinished = unfinished_in_small_table(&dir)?;
         let table = MappedRecoveryTable::with_slots(&dir, RECOVERY_TABLE_SLOTS)?;
         let mut this = Self { table, inherited: Vec::new() };
-        let free = (0..RECOVERY_TABLE_SLOTS).filter(|&slot| lazy_files.get(slot).is_none());
-        unfinished.into_iter().zip(free).for_each(|(record, slot)| this.put(slot, record));
         this.inherited =
             (0..RECOVERY_TABLE_SLOTS).filter_map(|it| Some((it, this.get(it)?))).collect();
         Ok(this)
@@ -142,6 +117,8 @@ fn golden() {
 
 #[cfg(test)]
 mod tests {
+    use emberfs_types::Handle;
+
     use super::*;
     use crate::open_files::OpenFiles;
 
@@ -174,17 +151,6 @@ mod tests {
         let mut third = start();
         assert!(!ends(&mut third, 7, 4));
         assert!(ends(&mut third, 7, 2), "the reply may have been lost");
-    }
-
-    #[test]
-    fn an_upgrade_that_release_0_3_has_left_unfinished_is_known() {
-        let dir = tempfile::tempdir().unwrap();
-        let record = postcard::to_stdvec(&(PROCESS, 7u32, FileId::ROOT, None::<u64>)).unwrap();
-        let old = MappedRecoveryTable::with_slots(&directory(dir.path(), ShardId::FIRST), 1024);
-        old.unwrap().put(1023, &record);
-        let start = || OpenFiles::recover(dir.path(), ShardId::FIRST).unwrap();
-        assert!(!ends(&mut start(), 8, 1), "that is another thread");
-        assert!(ends(&mut start(), 7, 2));
     }
 
     #[test]

@@ -1,8 +1,7 @@
 //! The handshake: the two messages that a node sends to a process that connects.
 //!
 //! The first brings the process log and the control page. The second brings the doorbell, and the library
-//! then hangs up, so that a channel costs the node no descriptor. Release 0.3 has only the first. If either
-//! end is of that release, the connection stays open, and the process rings by sending on it.
+//! then hangs up, so that a channel costs the node no descriptor.
 //!
 //! A process keeps its library through upgrades and rollbacks of the daemon, and its lazy directories
 //! work only through a channel. So the node names the oldest library that it can serve and the newest
@@ -78,11 +77,6 @@ impl Handshake {
     pub fn receive_log(socket: BorrowedFd) -> Option<(Self, [OwnedFd; 2])> {
         let (bytes, files) = fd_passing::receive(socket, RECEIVING)?;
         Some((Self::decode(bytes, &Version::SUPPORTED)?, files))
-    }
-
-    /// Whether a second message follows. Only a node of release 0.3 or before serves version 1.
-    pub fn has_doorbell(&self) -> bool {
-        self.oldest >= Version::V2
     }
 
     /// The doorbell and its socket, if the second message has come.

@@ -27,13 +27,13 @@ use serde::{Deserialize, Serialize};
 
 pub const TAIL: usize = 0;
 pub const GENERATION: usize = 8;
-/// Zero until a library has accepted the handshake. That of release 0.3 never sets it, and that of 0.4 sets it to 1.
+/// Zero until a library has accepted the handshake.
 pub const ATTACHED: usize = 16;
-/// Its value for a library that opens its exit guard before a change by path.
+/// Its value then. Release 0.5 takes a lower one for an older library.
 pub const GUARDS_PATHS: u64 = 2;
 /// The nanoseconds that the process waited for its last fsync, until the node has read them.
 pub const SYNC_TIME: usize = 24;
-/// Zero until the process has an exit guard. The node sets it for a library of release 0.4 or earlier.
+/// Zero until the process has an exit guard.
 pub const GUARDED: usize = 32;
 /// Records before this place may have been acted on.
 pub const TAKEN: usize = 64;

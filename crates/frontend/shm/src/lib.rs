@@ -38,9 +38,7 @@ pub use handshake::{ChannelFiles, Handshake, SOCKET, TURNS_SUFFIX};
 pub use intents::Intents;
 pub use layout::{Appended, Counter, Generation, LOG_BYTES, READ_MAX, SLOTS, Slot, WRITE_MAX};
 pub use leftover::Leftover;
-pub use probe::{
-    FAULT_SIGNALS, FlushProbe, LockProbe, Probe, SyncProbe, WATCH_PROBE, is_upgrade_mask,
-};
+pub use probe::{FAULT_SIGNALS, LockProbe, Probe, SyncProbe, WATCH_PROBE, is_upgrade_mask};
 pub use protocol::*;
 pub use receiver::{Corrupt, Received, Receiver, Wakeup};
 pub use sender::{Published, Refusal, Sender, Waiter, Woken};

@@ -119,24 +119,6 @@ impl LockProbe {
     }
 }
 
-/// A reserved range, whose unlock on a [`Probe::LockOwner`] file stands for a lazy file's
-/// [`Flush`](crate::FileCall::Flush). It leaves nothing in the log, and release 0.4 gives `EPERM`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FlushProbe(pub OpenId);
-
-impl FlushProbe {
-    /// The first and last byte of the range.
-    pub fn range(self) -> (u64, u64) {
-        LockProbe { channel: (self.0.0 >> 32) as u32, number: self.0.0 as u32 }.range()
-    }
-
-    /// The inverse of [`Self::range`].
-    pub fn from_range(start: u64, end: u64) -> Option<Self> {
-        let LockProbe { channel: high, number: low } = LockProbe::from_range(start, end)?;
-        Some(Self(OpenId(u64::from(high) << 32 | u64::from(low))))
-    }
-}
-
 /// A reserved extended attribute, which stands for a call that the kernel does not pass on. Reading it
 /// from any file waits until every change that has returned on this machine is committed. That gives
 /// `ENODATA` if they are, and `EIO` if not. Anyone may read it.
@@ -150,7 +132,6 @@ pub enum SyncProbe {
 
 impl SyncProbe {
     /// An `ioctl` without an argument that stands for [`Self::Syncfs`], and whose request names the descriptor.
-    /// Release 0.4 gives `ENOTTY`.
     pub const IOCTL: u32 = 0xeb01;
 
     /// The attribute's name.

@@ -57,11 +57,6 @@ impl ProcStatus {
             && fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|mut threads| threads.all(lacks))
     }
 
-    /// Whether a process has more than one thread.
-    pub fn has_several_threads(pid: u32) -> bool {
-        fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|mut threads| threads.nth(1).is_some())
-    }
-
     /// The signals that a thread has blocked. Bit 0 is signal 1.
     pub fn blocked_signals(tid: u32) -> Option<u64> {
         let text = fs::read(format!("/proc/{tid}/status")).ok()?;

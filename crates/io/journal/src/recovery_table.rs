@@ -156,7 +156,9 @@ mod tests {
     #[test]
     fn golden() {
         let dir = tempfile::tempdir().unwrap();
-        MappedRecoveryTable::open_in_boot(dir.path(), SLOTS, b"boot").unwrap().put(0, b"entry");
+        MappedRecoveryTable::open_in_boot(dir.path(), SMALL_SLOTS, b"boot")
+            .unwrap()
+            .put(0, b"entry");
         let file = fs::read(dir.path().join(RECOVERY_TABLE)).unwrap();
         emberfs_golden::Golden::new("recovery-table-file")
             .text("file", &format!("{RECOVERY_TABLE} {}", file.len()))

@@ -1,9 +1,8 @@
 //! Real etcd takes the claims that follow the loss of a site, from the service that each survivor runs.
 //!
-//! `cargo run --release -p emberfs-map --example site -- NODES [singly] [frozen]`
+//! `cargo run --release -p emberfs-map --example site -- NODES [frozen]`
 //!
-//! `singly` sends each swap by itself, as a cluster does before protocol version 3. `frozen` freezes
-//! etcd's leader with the site.
+//! `frozen` freezes etcd's leader with the site.
 
 #[expect(dead_code, reason = "this example places the copies itself")]
 mod larkspur;
@@ -111,9 +110,6 @@ fn main() -> Result<()> {
         let service =
             Service::start(map.unwrap(), node, KnownEntries::default(), move || me.unpark());
         let service = service.unwrap();
-        if !has("singly") {
-            service.allow_batched_swaps();
-        }
         wait_for("the listing", || service.has_listed().then_some(())).unwrap();
         together.wait();
         together.wait();

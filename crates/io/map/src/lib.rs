@@ -138,7 +138,6 @@ pub trait Map: Send + Sync {
     }
 
     /// As [`Self::swap`], for each pair of an old and a new entry. They must be of different volumes.
-    /// Only a watch of protocol version 3 understands the news of more than one.
     fn swap_each(&self, swaps: &[(&Placement, &Placement)]) -> Batch<Swap> {
         Ok(swaps.iter().map(|(old, new)| self.swap(old, new)).collect())
     }

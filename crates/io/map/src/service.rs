@@ -148,7 +148,7 @@ impl Service {
             wake: Box::new(wake),
         });
         if shared.map.takes_batches() {
-            shared.lock().queue.batch_reads();
+            shared.lock().queue.use_batches();
         }
         let (warm_ups, wanted) = mpsc::sync_channel(1);
         let (probes, asked) = mpsc::sync_channel(1);
@@ -217,13 +217,6 @@ impl Service {
     pub fn finish_stopping(&mut self) {
         if let Some((done, until)) = self.stopping.take() {
             _ = done.recv_timeout(until.saturating_duration_since(Instant::now()));
-        }
-    }
-
-    /// Lets swaps go in batches. Every node that watches the map must know protocol version 3.
-    pub fn allow_batched_swaps(&self) {
-        if self.shared.map.takes_batches() {
-            self.shared.lock().queue.batch_swaps();
         }
     }
 

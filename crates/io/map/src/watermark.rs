@@ -12,15 +12,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
-use std::{io, thread};
+use std::{fs, io, thread};
 
 use emberfs_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use crate::Map;
 use crate::format::Era;
 use crate::restore::{read, write};
+use crate::{Map, checked_json};
 
 /// That is four writes a second from 1,200 nodes.
 const RAISE_EVERY: Duration = Duration::from_mins(5);
@@ -42,9 +42,11 @@ pub(crate) struct WatermarkWriter {
 impl WatermarkWriter {
     /// Has the map check the watermark in `file`. Nothing is written before the first [`Self::raise`].
     pub fn start(map: Arc<dyn Map>, node: NodeId, file: PathBuf) -> io::Result<Self> {
+        // A false watermark would look like a restore, so one without a checksum is not believed.
+        let is_checked = fs::read(&file).is_ok_and(|it| checked_json::has_checksum(&it));
         match read(&file) {
-            Ok(Some(watermark)) => map.expect_watermark(watermark),
-            Ok(None) => {}
+            Ok(Some(watermark)) if is_checked => map.expect_watermark(watermark),
+            Ok(_) => {}
             Err(error) => warn!("cannot read {}: {error}", file.display()),
         }
         let (requests, inbox) = mpsc::channel();

@@ -167,7 +167,6 @@ fn a_service_sends_a_nodes_claims_together_but_only_once_that_is_allowed() {
         (transactions(&etcd), failures)
     };
     assert_eq!(count_transactions().0, 32);
-    service.allow_batched_swaps();
     let (transactions, failures) = count_transactions();
     assert!(transactions <= 4 + failures, "{transactions} transactions");
 }

@@ -108,9 +108,7 @@ fn config(disks: &[&Arc<SlowDisk>]) -> Config {
 }
 
 fn start(dir: &Path, config: Config) -> Store {
-    let store = Store::with_config(dir, config).unwrap();
-    store.service.cold().allow_packs();
-    store
+    Store::with_config(dir, config).unwrap()
 }
 
 fn order(store: &Store, order: Order) -> Result<u64, OrderError> {
@@ -168,15 +166,6 @@ fn packed_contents_outlive_a_restart_and_a_rebuild_of_the_index() {
     history.remove_everything();
     store.digest(&history);
     eventually(|| slow.bytes() == 0 && store.service.cold().packs().is_empty());
-}
-
-#[test]
-fn nothing_is_packed_before_the_upgrade_is_finalized() {
-    let (fast, slow) = (fast_disk(), SlowDisk::new(1));
-    let mut store = Store::with_config(&fast.path(), config(&[&slow])).unwrap();
-    store.digest(&messages(1));
-    assert_eq!(order(&store, Order::AgeAll), Err(OrderError::Unfinalized));
-    assert_eq!(store.service.cold().packs(), []);
 }
 
 #[test]

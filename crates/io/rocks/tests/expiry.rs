@@ -75,9 +75,7 @@ fn an_erased_marker_is_in_no_pack() {
     let start = |lap| {
         let (shelves, log_bytes) = (vec![shelf.clone() as Arc<dyn Shelf>], 4 * MIB);
         let config = Config { cache_bytes: 16 * MIB, log_bytes, shelves, lap, ..Config::default() };
-        let store = Store::with_config(&disk.path(), config).unwrap();
-        store.service.cold().allow_packs();
-        store
+        Store::with_config(&disk.path(), config).unwrap()
     };
     let mut store = start(Duration::from_secs(1 << 50));
     store.digest(&history);

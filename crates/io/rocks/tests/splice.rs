@@ -43,7 +43,6 @@ impl Large {
         }
         store.digest(&history);
         if !shelves.is_empty() {
-            store.service.cold().allow_packs();
             let mut ageing = store.service.cold().order(Order::AgeAll);
             ageing.wait(Duration::from_secs(90)).unwrap().unwrap();
         }
@@ -239,7 +238,6 @@ impl Bulky {
         pad(&mut history, 2000);
         store.digest(&history);
         if !shelves.is_empty() {
-            store.service.cold().allow_packs();
             let mut ageing = store.service.cold().order(Order::AgeAll);
             ageing.wait(Duration::from_secs(90)).unwrap().unwrap();
         }
@@ -309,7 +307,6 @@ fn a_pack_that_only_lost_rows_name_is_kept_until_they_come_back() {
     let mut store = bulky.start();
     bulky.remove_sound_file(&mut store);
     let cold = store.service.cold();
-    cold.allow_packs();
     assert!(cold.packs().iter().all(|pack| pack.live == 0));
     eventually(|| cold.dying_packs().is_empty());
     cold.order(Order::RemoveStrays(ShelfId(1))).wait(Duration::from_secs(90)).unwrap().unwrap();

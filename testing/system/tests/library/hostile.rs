@@ -211,7 +211,6 @@ fn nobody_can_make_the_node_wait_by_giving_it_a_descriptor_to_close() {
     });
 }
 
-/// The library of release 0.4 opens a guard only for its locks, or when it gets this answer.
 #[test]
 fn a_process_whose_exit_would_not_wait_for_a_change_cannot_begin_one() {
     check_alone(|cluster| {
@@ -220,21 +219,6 @@ fn a_process_whose_exit_would_not_wait_for_a_change_cannot_begin_one() {
         assert_eq!(unlink(Liar::connect_without_exit_guard(&scene)), Outcome::UnknownLockOwner);
         scene.assert_untouched();
         assert_eq!(unlink(Liar::connect(&scene)), Outcome::Done);
-    });
-}
-
-/// UL3.
-#[test]
-fn a_library_of_release_0_4_gets_no_lazy_directory() {
-    const ATTACHED: u64 = 16;
-    check_alone(|cluster| {
-        let liar = Liar::connect(&Scene::set(cluster));
-        let call = PathCall::Open { flags: libc::O_RDONLY, mode: 0 };
-        let open = |path: &[u8]| liar.ask(on_path(Start::Mount, call, 0), path);
-        assert!(matches!(open(b"/\0"), Outcome::Opened { .. }));
-        rustix::io::pwrite(&liar.log, &1_u64.to_ne_bytes(), ATTACHED).unwrap();
-        assert_eq!(open(b"/\0"), Outcome::Declined);
-        assert!(matches!(open(b"/notice\0"), Outcome::Opened { .. }));
     });
 }
 

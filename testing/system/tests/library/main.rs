@@ -31,7 +31,6 @@ mod offsets;
 mod paths;
 mod privileges;
 mod programs;
-mod releases;
 mod restarts;
 mod shards;
 mod streams;

@@ -143,19 +143,37 @@ fn the_package_runs_a_cluster_that_is_upgraded_with_its_files_open() {
     let events: Vec<Value> =
         log.lines().map(|line| serde_json::from_str(line).expect(line)).collect();
     assert!(events.iter().any(|it| it["message"] == "running" && it["span"]["node"] == 1), "{log}");
-    check_upgrade_of_unmigrated_node(&root, package);
+    check_refused_upgrades(&root, package);
     expect(root.dpkg().args(["--purge", "emberfs"]), 0, &[]);
     assert!(!root.join("usr").exists() && root.join("data1/store").exists());
 }
 
-/// The package is refused only while a node without a `cluster_id` has its mount.
-fn check_upgrade_of_unmigrated_node(root: &Root, package: &str) {
-    let mount = "/run/emberfs /mnt/emberfs fuse.emberfs rw 0 0\n";
-    fs::create_dir(root.join("proc")).unwrap();
-    for (config, mounts, code) in [("", mount, 1), ("", "", 0), ("cluster_id = \"1\"", mount, 0)] {
+/// The package is refused only beside a running node that it could not take over. A script stands in for the
+/// installed release.
+fn check_refused_upgrades(root: &Root, package: &str) {
+    let (mount, id) = ("/run/emberfs /mnt/emberfs fuse.emberfs rw 0 0\n", "cluster_id = \"1\"");
+    for dir in ["proc", "run/emberfs"] {
+        fs::create_dir_all(root.join(dir)).unwrap();
+    }
+    for (config, mounts, version, record, refusal) in [
+        ("", mount, 4, "mounts", Some("Release 0.2 founded")),
+        (id, mount, 3, "mounts", Some("emberfs finalize")),
+        (id, mount, 4, "other", Some("restart it")),
+        ("", "", 3, "other", None),
+        (id, mount, 4, "mounts", None),
+    ] {
         fs::write(root.join("etc/emberfs/config.toml"), config).unwrap();
         fs::write(root.join("proc/mounts"), mounts).unwrap();
-        expect(root.dpkg().args(["--install", package]), code, &[]);
+        let status = format!("#!/bin/sh\necho '{{\"protocol\": {{\"in_use\": {version}}}}}'");
+        fs::write(root.join("usr/bin/emberfs"), status).unwrap();
+        let record = root.join("run/emberfs").join(record);
+        fs::write(&record, "").unwrap();
+        expect(
+            root.dpkg().args(["--install", package]),
+            refusal.is_some().into(),
+            refusal.as_slice(),
+        );
+        fs::remove_file(record).unwrap();
     }
 }
 

@@ -2,6 +2,7 @@
 //! Once it is finalized, that build puts a change in its records that this one cannot decode.
 
 mod kept;
+mod last_release;
 mod migration;
 
 use std::io::{self, BufRead, BufReader, Write};
@@ -50,8 +51,13 @@ fn wait_for_log(cluster: &Cluster, node: u32, text: &str) {
 
 #[test]
 fn an_upgrade_a_rollback_and_finalizing_fail_no_call() {
-    let mut check = Command::new(*EMBERFS);
-    check.args(["check", "--clients=4", "--contenders=2", "--upgrade-to"]).arg(next_build());
+    check_upgrade(*EMBERFS, &next_build(), &[]);
+}
+
+/// Has one build rehearse an upgrade to another, a rollback and `finalize`, under load.
+fn check_upgrade(from: &str, to: &Path, options: &[&str]) {
+    let mut check = Command::new(from);
+    check.args(["check", "--clients=4", "--contenders=2", "--upgrade-to"]).arg(to).args(options);
     let output = check.output().unwrap();
     let [verdict, steps] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
     assert!(output.status.success() && verdict.contains("no call failed"), "{steps}{verdict}");
@@ -136,6 +142,10 @@ fn after_finalizing_the_old_build_is_refused_by_peers_and_by_its_own_disk() {
 #[test]
 fn a_process_keeps_its_old_library_and_its_open_file_through_an_upgrade() {
     let (builds, cluster) = start();
+    append_through_an_upgrade(&builds, &cluster);
+}
+
+fn append_through_an_upgrade(builds: &Builds, cluster: &Cluster) {
     let path = cluster.mount(1).join("log");
     let mut shell = cluster.command();
     let script = r#"set -e; exec >>"$0"; while read line; do test -f "$0"; echo "$line"; done"#;
@@ -156,10 +166,10 @@ fn a_process_keeps_its_old_library_and_its_open_file_through_an_upgrade() {
     };
     wait_until_served();
     builds.install_other().unwrap();
-    reload(&cluster, &[1, 2, 3]);
+    reload(cluster, &[1, 2, 3]);
     wait_until_served();
     cluster.emberfs(&[&"finalize", &cluster.mount(1)]).unwrap();
-    reload(&cluster, &[1]);
+    reload(cluster, &[1]);
     wait_until_served();
     drop(shell.stdin.take());
     assert!(shell.wait().unwrap().success());

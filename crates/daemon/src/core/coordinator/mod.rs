@@ -171,7 +171,6 @@ impl Coordinator {
             if self.map.is_superseded() {
                 self.common.mailboxes.worker(0).post(Order::Fail(Error::Superseded));
             }
-            self.common.store.cold().allow_packs();
             for notice in self.inbox.take().collect::<Vec<_>>() {
                 self.handle(notice);
             }

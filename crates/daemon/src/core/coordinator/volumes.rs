@@ -195,7 +195,6 @@ impl Coordinator {
             let failed = || Input::Event(Event::Map(MapEvent::Failed(old.volume)));
             return self.common.mailboxes.broadcast(failed);
         }
-        self.map.allow_batched_swaps();
         self.map.submit(request);
     }
 

@@ -60,12 +60,8 @@ impl Lane {
 }
 
 impl Queue {
-    pub fn batch_reads(&mut self) {
-        self.reads.takes_batches = true;
-    }
-
-    pub fn batch_swaps(&mut self) {
-        self.swaps.takes_batches = true;
+    pub fn use_batches(&mut self) {
+        (self.reads.takes_batches, self.swaps.takes_batches) = (true, true);
     }
 
     fn lane(&mut self, request: &MapRequest) -> &mut Lane {

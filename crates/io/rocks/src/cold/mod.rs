@@ -12,7 +12,6 @@ mod seeds;
 mod watch;
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
@@ -53,9 +52,6 @@ pub enum Order {
 /// Why an [`Order`] was not carried out in full. It may be given again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OrderError {
-    /// The cluster version does not allow packs.
-    #[error("slow disks are used only once the upgrade is finalized: run `emberfs finalize`")]
-    Unfinalized,
     /// There is nowhere to put packs.
     #[error("no slow disk that is in use answers and has room")]
     NoDisk,
@@ -101,7 +97,6 @@ impl Pending {
         let ((done, outcomes), tasks_left) = (mpsc::channel(), tasks.len());
         for (disk, task) in tasks {
             match disk.and_then(|id| shared.cold.lanes.get(id)) {
-                _ if !shared.cold.may_pack() => drop(done.send(Err(OrderError::Unfinalized))),
                 Some(lane) => drop(lane.tasks.send((task, done.clone()))),
                 None => drop(done.send(Err(OrderError::NoDisk))),
             }
@@ -126,7 +121,6 @@ pub struct ColdState {
     pub lanes: Lanes,
     pub seeds: seeds::Seeds,
     homes: Mutex<Homes>,
-    may_pack: AtomicBool,
     /// The ageings that are queued or under way.
     ageings: Mutex<Vec<Weak<Choice>>>,
     hot_bytes: u64,
@@ -135,16 +129,8 @@ pub struct ColdState {
 
 impl ColdState {
     pub fn new(config: &Config) -> Self {
-        let (lanes, seeds, homes, may_pack, ageings) = Default::default();
-        Self {
-            lanes,
-            seeds,
-            homes,
-            may_pack,
-            ageings,
-            hot_bytes: config.hot_bytes,
-            lap: config.lap,
-        }
+        let (lanes, seeds, homes, ageings) = Default::default();
+        Self { lanes, seeds, homes, ageings, hot_bytes: config.hot_bytes, lap: config.lap }
     }
 
     /// The segments before this one are being emptied. Cleaning one would only copy its contents to a new
@@ -163,10 +149,6 @@ impl ColdState {
         ageings.retain(|it| it.strong_count() > 0);
         ageings.push(Arc::downgrade(&choice));
         choice
-    }
-
-    fn may_pack(&self) -> bool {
-        self.may_pack.load(Relaxed)
     }
 }
 
@@ -201,11 +183,6 @@ impl Cold {
     /// Sets a disk's state, attached or not, until the store stops.
     pub fn set_state(&self, id: ShelfId, state: ShelfState) {
         lock(&self.0.cold.homes).set_state(id, state);
-    }
-
-    /// Lets packs be written. Releases before protocol version 3 cannot open a store that has had one.
-    pub fn allow_packs(&self) {
-        self.0.cold.may_pack.store(true, Relaxed);
     }
 
     /// Every pack, including those that are being written or wait to be deleted.

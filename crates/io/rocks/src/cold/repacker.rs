@@ -133,7 +133,7 @@ impl<'a> Repacker<'a> {
         let to_move =
             moves.into_iter().next().and_then(|it| Some((homes::choose(shared, it.0)?, it)));
         let next = to_move.or_else(|| Some((here, lap.due(&packs).into_iter().next()?)));
-        let Some((target, (volume, choice))) = next.filter(|_| shared.cold.may_pack()) else {
+        let Some((target, (volume, choice))) = next else {
             return false;
         };
         let is_full = Err(RepackError::from(ShelfError::Full).into());

@@ -128,7 +128,7 @@ impl Seeds {
         let (holding, known) =
             (writer.end_holds(|it| idle.contains_key(&it)), writer.known_packs());
         drop(writer);
-        let takes_packs = shared.cold.may_pack() && !open_disks(shared).is_empty();
+        let takes_packs = !open_disks(shared).is_empty();
         let known = takes_packs.then_some(known);
         // Holds from before a restart are timed from now.
         let time = |volume| _ = lock(&self.0).copies.entry(volume).or_default();

@@ -138,7 +138,7 @@ fn available_percent(shared: &Shared) -> u64 {
 fn first_young_segment(shared: &Shared) -> Option<u64> {
     let is_due = available_percent(shared) < AVAILABLE_PERCENT
         || lock(&shared.counters).content_bytes > shared.cold.hot_bytes;
-    let closed = (is_due && shared.cold.may_pack()).then(|| shared.disk.closed_segments())?;
+    let closed = is_due.then(|| shared.disk.closed_segments())?;
     let (live, mut older) = (closed.iter().map(|(_, usage)| usage.used).sum::<u64>(), 0);
     closed.into_iter().find_map(|(segment, usage)| {
         older += usage.used;
