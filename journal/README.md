@@ -592,6 +592,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [SH3. A holder that had lost its lock file removed the next holder's](bugs/sh3-lock-file-released-twice.md)
 - [MA6. A server whose date was three minutes ahead gave one UID to two messages](bugs/ma6-wrong-date-breaks-locks.md)
 - [LI5. `syncfs` and `fsync` succeeded after a loss, because another process had used up the error](bugs/li5-loss-is-reported-once.md)
+- [LI5. A writer exited with 0 over a lost write](bugs/li5-exit-over-a-lost-write.md)
 - [AU1. A write landed after an earlier one that had given `EIO`](bugs/au1-write-after-eio.md)
 - [AF1, AF2. A write still followed one that the library had failed](bugs/af1-lazy-write-after-eio.md)
 - [AF6, AF7. A lock file outlived its maker after a rename](bugs/af6-renamed-lock-file-stays.md)

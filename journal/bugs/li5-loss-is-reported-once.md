@@ -30,6 +30,7 @@ But every job with a directory of its own would then fail, for as long as the ma
 In the second history the nth call is the job's own, and succeeds over its loss. Ancestors do not tell the two apart, since one shell or service manager can start them all.
 So the only full fix fails every `syncfs` until the lost data is written again, which may never happen and which the node cannot recognize.
 Since `close` now waits for the commit, the case needs a writer that ignores the error of `close`, exits with its file open, or changes only names.
+[Such a writer can no longer exit with 0](li5-exit-over-a-lost-write.md).
 
 ## Cost
 
@@ -38,4 +39,3 @@ A loss gives more errors. A stopped node keeps its runtime directory while one i
 ## Test
 
 `a_strangers_syncfs_does_not_use_up…`, `a_refused_write_does_not_use_up…` and `a_new_mount_reports_the_loss_of_a_writer_that_has_exited` in the engine, and the cases LI5a to LI5c.
-`known_bug_a_syncfs_of_a_directory…` shows the case that remains.

@@ -23,7 +23,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::client::{Orders, Role, UNSURE, Workload};
+use crate::client::{Orders, Role, SURE, UNSURE, Workload};
 use crate::clock::{Clock, nanos};
 use crate::history_log::{HistoryLog, Line};
 
@@ -231,9 +231,10 @@ impl Member {
 
     fn ending(&mut self) -> Result<Option<bool>> {
         let Some(status) = self.child.try_wait()? else { return Ok(None) };
-        let is_normal = self.was_killed || status.success() || status.code() == Some(UNSURE.into());
+        let is_sure = status.success() || status.code() == Some(SURE.into());
+        let is_normal = self.was_killed || is_sure || status.code() == Some(UNSURE.into());
         ensure!(is_normal, "writer {} crashed: {status}", self.writer);
-        Ok(Some(status.success()))
+        Ok(Some(is_sure))
     }
 
     fn signal(&self, signal: Signal) -> Result<()> {

@@ -32,8 +32,9 @@ def case():
     for job, fd, text in zip(jobs, fds, ("first", "second"), strict=False):
         job.must(f"os.write({fd}, b'{text}')")
     for job in jobs[1:] if how == "fsync" else jobs:
-        job.child.stdin.close()
-        rig.need(job.child.wait(10) == 0, "a job failed")
+        # An exit with 0 would ask the node. With any other status the job ends without having been told.
+        job.begin("sys.exit(1)")
+        rig.need(job.child.wait(10) == 1, "a job did not end as it was told to")
     rig.until("a takeover", lambda: rig.serves(there))
     cluster.fault("heal 1")
     rig.until("a healthy cluster", lambda: cluster.is_healthy(1, "--cluster") and rig.serves(here))

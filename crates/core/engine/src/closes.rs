@@ -2,6 +2,8 @@
 //!
 //! Those changes are on their way to a commit already, and the node tracks each until it is committed or
 //! lost (R6). So a close sends nothing. Its error lifts no fence, since few programs look at it.
+//!
+//! An exit's close cannot fail, since nobody would see that. The library *checks* the exit first.
 
 use emberfs_types::{
     Answer, CALL_DEADLINE, CallId, EioCause, FileId, Handle, Instant, Journal, LATE, Position,
@@ -37,6 +39,8 @@ impl Close {
 pub(crate) struct WaitingClose {
     id: CallId,
     pub close: Close,
+    /// It is the check of an exit.
+    is_check: bool,
     /// The restart or freeze that it may have waited through. That counts only while the primary is silent.
     pub behind: Option<Stall>,
     left: Vec<(VolumeId, Stage)>,
@@ -54,6 +58,31 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Takes a close, after the process's logged writes. Gives its answer, unless it must wait. The
     /// answer then comes as that of a call.
     pub fn handle_close(&mut self, id: CallId, close: Close) -> Option<Answer> {
+        self.begin_close(id, close, false)
+    }
+
+    /// As [`Self::handle_close`], for a process that is about to exit or `exec`. It fails if one of the
+    /// process's changes stays in doubt, or if the process has yet to be told of a loss.
+    pub fn handle_exit_check(
+        &mut self,
+        id: CallId,
+        process: ProcessId,
+        began: Instant,
+    ) -> Option<Answer> {
+        self.begin_close(id, Close { process, open: None, began }, true)
+    }
+
+    /// The processes whose changes have returned, and are not known to be committed. Some come repeatedly.
+    pub fn uncommitted_writers(&self) -> impl Iterator<Item = ProcessId> {
+        self.writers.uncommitted_writers()
+    }
+
+    /// Whether a process has been fenced, and has yet to get the error for that.
+    pub fn has_unreported_loss(&self, process: ProcessId) -> bool {
+        self.writers.has_unreported_loss(process)
+    }
+
+    fn begin_close(&mut self, id: CallId, close: Close, is_check: bool) -> Option<Answer> {
         let routes = match close.open {
             Some((file, _)) => self.routes.range(file.volume..=file.volume),
             None => self.routes.range(..),
@@ -62,7 +91,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             .map(|(&volume, route)| (volume, Stage::Logged(route.logged_writes_of(&close))))
             .collect();
         let behind = self.shared.stalls.before_close(close.process, close.began);
-        let mut waiting = WaitingClose { id, close, behind, left };
+        let mut waiting = WaitingClose { id, close, is_check, behind, left };
         let answer = self.poll_close(&mut waiting);
         self.closes.extend(answer.is_none().then_some(waiting));
         answer
@@ -80,7 +109,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     fn poll_close(
         &mut self,
-        WaitingClose { close, behind, left, .. }: &mut WaitingClose,
+        WaitingClose { close, is_check, behind, left, .. }: &mut WaitingClose,
     ) -> Option<Answer> {
         left.retain_mut(|(volume, stage)| self.holds_close(close, *volume, stage));
         let cutoffs = left.iter().map(|(volume, _)| self.routes[volume].cutoff());
@@ -112,6 +141,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             }
             Some((file, _)) if !left.is_empty() => {
                 Err(EioCause::Timeout.report(file, close.process.pid))
+            }
+            None if *is_check && self.writers.has_unreported_loss(close.process) => {
+                Err(EioCause::Fenced.report(FileId::ROOT, close.process.pid))
+            }
+            None if *is_check && !left.is_empty() => {
+                Err(EioCause::Timeout.report(FileId::ROOT, close.process.pid))
             }
             _ => Ok(Reply::Done),
         })

@@ -100,6 +100,18 @@ impl ChannelKey {
 pub struct ChannelSlot {
     connection: RwLock<Option<Connection>>,
     retry_at: AtomicU64,
+    /// What the last connection's log said, while there is no new one to say it.
+    was_unconfirmed: AtomicBool,
+}
+
+impl ChannelSlot {
+    /// Whether the process may have lost a change here, and has had no error since. `None` while another
+    /// thread is replacing the connection.
+    pub fn has_unconfirmed(&self) -> Option<bool> {
+        let connection = self.connection.try_read().ok()?;
+        let is_in_log = connection.as_ref().is_some_and(|it| it.sender.has_unconfirmed());
+        Some(is_in_log || self.was_unconfirmed.load(Relaxed))
+    }
 }
 
 pub struct Connection {
@@ -215,9 +227,23 @@ impl Process {
 
     /// Kills the process, which must not see `EIO`.
     pub fn fail_stop(&self) {
+        self.kill(FAIL_STOP_MESSAGE);
+    }
+
+    /// Says why the process must not go on, and kills it.
+    pub fn kill(&self, message: &[u8]) {
         // Dovecot logs what its workers print.
-        let _ = rustix::io::write(rustix::stdio::stderr(), FAIL_STOP_MESSAGE);
+        let _ = rustix::io::write(rustix::stdio::stderr(), message);
         let _ = kill_process(self.pid, Signal::KILL);
+    }
+
+    /// Notes that the program is getting an error for a change or a sync, which stands for its earlier changes too.
+    pub fn note_reported(&self, key: ChannelKey) {
+        self.channels.get(key.index()).inspect(|it| it.was_unconfirmed.store(false, Relaxed));
+        self.with_old_connection(key, |it| {
+            it.sender.note_reported();
+            Some(())
+        });
     }
 
     /// Counts the result of one of the program's calls, and applies `fail_stop` to it.
@@ -241,6 +267,8 @@ impl Process {
         let _guards = (sys::BlockedSignals::new(), sys::NoCancellation::new());
         let mut connection = slot.connection.try_write().ok()?;
         connection.as_ref().map_or(Ok(()), Connection::finish_append).ok()?;
+        let was_unconfirmed = connection.as_ref().is_some_and(|it| it.sender.has_unconfirmed());
+        slot.was_unconfirmed.fetch_or(was_unconfirmed, Relaxed);
         if (connection.take().is_some() || slot.retry_at.load(Relaxed) != 0) && same.is_none() {
             // The device's number may have passed to another mount. The caller may have found this
             // one by its old path, so the present call must not go to the other mount's node.
@@ -260,7 +288,11 @@ impl Process {
             key.socket().close();
             slot.retry_at.store((now() + RETRY_AFTER).0, Relaxed);
         }
-        connection.as_ref().map(drop)
+        let connection = connection.as_ref()?;
+        if slot.was_unconfirmed.swap(false, Relaxed) {
+            connection.sender.note_unconfirmed();
+        }
+        Some(())
     }
 }
 
@@ -440,6 +472,9 @@ impl Connection {
         });
         if is_sync {
             self.sender.set_sync_time(now() - began);
+        }
+        if outcome == Outcome::Failed(Errno::EIO) && (is_sync || request.mutates()) {
+            self.sender.note_reported();
         }
         outcome
     }

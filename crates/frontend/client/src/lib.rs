@@ -23,6 +23,8 @@
 //! - *Any call can fall back to the kernel.* The library leaves a call to the kernel if it is
 //!   unusual, or if the ring cannot take it. Calls still stay in order, because the node reads the
 //!   process log before any request from the mount (R2).
+//! - *No exit succeeds over a lost change* (R6). A process that would exit with 0 is killed instead. The
+//!   handler for that stays registered, so a shared object that links this crate must not be unloaded.
 //! - [`calls`] never allocates, starts no thread and preserves `errno`. It never waits indefinitely
 //!   for another thread, except for one that holds the lock of the same open file.
 
@@ -31,6 +33,7 @@ mod cache;
 mod connection;
 mod descriptors;
 mod directory;
+mod exiting;
 mod file;
 mod file_lock;
 mod flushing;
@@ -73,6 +76,7 @@ pub mod calls {
         is_lazy_directory, leave_to_kernel, set_close_on_exec, set_flags, was_created,
     };
     pub use crate::directory::read_entries;
+    pub use crate::exiting::{check_exit, check_thread_exit, confirm_changes, note_failure};
     pub use crate::hidden::{avoid, hidden_end, is_hidden, vacate};
     pub use crate::io::{
         allocate, fstat, is_on_mount, offset, read, refresh, seek, sync, truncate, write, write_as,

@@ -4,7 +4,7 @@
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
-use std::ffi::{c_int, c_long};
+use std::ffi::{c_int, c_long, c_void};
 use std::mem::{self, ManuallyDrop};
 use std::ops::{Deref, DerefMut};
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
@@ -315,7 +315,7 @@ pub fn lock(fd: BorrowedFd, kind: c_int, (start, end): (u64, u64)) -> Result<(),
         l_type: kind as i16,
         l_whence: libc::SEEK_SET as i16,
         l_start: start.cast_signed(),
-        l_len: (end - start + 1).cast_signed(),
+        l_len: if end == emberfs_types::Lock::END { 0 } else { (end - start + 1).cast_signed() },
         l_pid: 0,
     };
     let arguments = [libc::F_SETLK.into(), (&raw const lock) as c_long];
@@ -339,9 +339,66 @@ static ON_LOAD: extern "C" fn() = {
         let in_child = crate::hidden::close_sockets;
         // SAFETY: the handlers make only system calls, as is allowed around a fork.
         unsafe { libc::pthread_atfork(Some(before_fork), None, Some(in_child)) };
+        // SAFETY: the handlers have the right types, and this code is never unloaded. As they are registered
+        // before the program's own and the dynamic linker's, they run after those.
+        unsafe {
+            on_exit(at_exit, ptr::null_mut());
+            __cxa_at_quick_exit(at_quick_exit, ptr::null_mut());
+        }
+    }
+    extern "C" fn at_exit(status: c_int, _: *mut c_void) {
+        crate::exiting::check_exit_with_streams(status);
+    }
+    extern "C" fn at_quick_exit(_: *mut c_void, status: c_int) {
+        crate::exiting::check_exit(status);
     }
     on_load
 };
+
+unsafe extern "C" {
+    fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+    /// Unlike `at_quick_exit`, it gives its handler the status.
+    fn __cxa_at_quick_exit(
+        handler: extern "C" fn(*mut c_void, c_int),
+        library: *mut c_void,
+    ) -> c_int;
+    fn _IO_list_lock();
+    fn _IO_list_unlock();
+    fn _IO_iter_begin() -> *mut c_void;
+    fn _IO_iter_end() -> *mut c_void;
+    fn _IO_iter_next(place: *mut c_void) -> *mut c_void;
+    fn _IO_iter_file(place: *mut c_void) -> *mut libc::FILE;
+    fn __fpending(stream: *mut libc::FILE) -> usize;
+    fn ftrylockfile(stream: *mut libc::FILE) -> c_int;
+    fn funlockfile(stream: *mut libc::FILE);
+}
+
+/// Flushes the streams whose descriptors are wanted, and gives the last error. `fflush(NULL)` would
+/// wait for every stream, even for one that another thread is reading.
+pub fn flush_streams(is_wanted: impl Fn(BorrowedFd) -> bool) -> Option<c_int> {
+    let (_cancellation, mut error) = (NoCancellation::new(), None);
+    // SAFETY: no stream is freed while the list is locked, and each is used only under its own lock.
+    unsafe {
+        _IO_list_lock();
+        let mut place = _IO_iter_begin();
+        while place != _IO_iter_end() {
+            let stream = _IO_iter_file(place);
+            if ftrylockfile(stream) == 0 {
+                if __fpending(stream) > 0
+                    && let fd @ 0.. = libc::fileno(stream)
+                    && is_wanted(borrow(fd))
+                    && libc::fflush(stream) != 0
+                {
+                    error = Some(errno());
+                }
+                funlockfile(stream);
+            }
+            place = _IO_iter_next(place);
+        }
+        _IO_list_unlock();
+    }
+    error
+}
 
 /// Memory that starts as zeros, belongs to this process, and is not inherited by a forked child.
 pub struct PrivateMemory(&'static mut [u8]);

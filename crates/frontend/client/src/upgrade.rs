@@ -355,7 +355,7 @@ pub fn before_child() -> Result<(), Errno> {
 }
 
 /// Upgrades every descriptor. This fails if the next program would get the placeholder of a file that
-/// has a `flock`, since it could neither upgrade that nor know to start no child.
+/// has a `flock`, since it could neither upgrade that nor know to start no child. It also fails over a lost change.
 pub fn before_exec() -> Result<(), Errno> {
     let threaded = Process::get().filter(|process| process.has_threads.load(SeqCst));
     threaded.inspect(|process| process.may_exec.store(true, SeqCst));
@@ -363,7 +363,7 @@ pub fn before_exec() -> Result<(), Errno> {
     upgrade_all();
     // A file that another thread is closing has no placeholder any more, but may still have its `flock`.
     threaded.inspect(|process| process.table.wait_for_closes(WAIT_MAX));
-    Ok(())
+    crate::exiting::confirm_changes()
 }
 
 fn upgrade_flocks(is_passed_on: impl Fn(RawFd) -> bool) -> Result<(), Errno> {

@@ -99,7 +99,9 @@ forward!(|arguments| calls::avoid(integer(arguments[1])); posix_spawn_file_actio
 forward!(@ Prepare::Fallible(|_| calls::before_exec());
     execve execv execvp execvpe execl execlp execle fexecve execveat);
 // The handler for `fork` upgrades the other files.
-forward!(@ Prepare::Fallible(|_| calls::before_child()); fork __fork daemon forkpty);
+forward!(@ Prepare::Fallible(|_| calls::before_child()); fork __fork forkpty);
+// Its caller exits with 0, where no hook runs.
+forward!(@ Prepare::Fallible(|_| calls::before_child().and_then(|()| calls::confirm_changes())); daemon);
 forward!(@ Prepare::Fallible(|_| before_spawn()); _Fork system wordexp);
 forward!(@ Prepare::Fallible(|_| calls::before_child().map(|()| calls::before_vfork())); vfork __vfork);
 forward!(@ Prepare::Replaceable(|_| Ok(before_spawn().err().map(|_| failed_spawn as *const c_void)));

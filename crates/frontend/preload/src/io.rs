@@ -77,6 +77,22 @@ unsafe fn write_pieces(
     calls::write_as(descriptor(fd)?, data, offset, extra)
 }
 
+/// Passes on the result of a write or a sync. A program that is given its error may still exit with 0.
+fn noting_failure<T: From<i8> + PartialEq>(fd: c_int, result: T) -> T {
+    if let Some(fd) = descriptor(fd).filter(|_| result == T::from(-1)) {
+        calls::note_failure(fd);
+    }
+    result
+}
+
+fn written(
+    fd: c_int,
+    served: impl FnOnce() -> Served<usize>,
+    next: impl FnOnce() -> isize,
+) -> isize {
+    noting_failure(fd, count(served, next))
+}
+
 /// In the calls that end in 2, an offset of -1 is none.
 fn optional(offset: off_t) -> Option<off_t> {
     (offset != -1).then_some(offset)
@@ -98,24 +114,24 @@ hook!(preadv2 | preadv64v2(fd: c_int, vector: *const iovec, len: c_int, offset: 
     |next| count(|| (flags == 0).then(|| read_pieces(fd, vector, len, optional(offset)))?, next));
 
 hook!(write | __write(fd: c_int, from: *const c_void, len: usize) -> isize, needs [Written(fd)],
-    |next| count(|| write_from(fd, from, len, HERE), next));
+    |next| written(fd, || write_from(fd, from, len, HERE), next));
 hook!(pwrite | pwrite64 | __pwrite64(fd: c_int, from: *const c_void, len: usize, offset: off_t) -> isize, needs [Written(fd)],
-    |next| count(|| write_from(fd, from, len, Some(offset)), next));
+    |next| written(fd, || write_from(fd, from, len, Some(offset)), next));
 hook!(writev(fd: c_int, vector: *const iovec, len: c_int) -> isize, needs [Written(fd)],
-    |next| count(|| write_pieces(fd, vector, len, HERE, 0), next));
+    |next| written(fd, || write_pieces(fd, vector, len, HERE, 0), next));
 hook!(pwritev | pwritev64(fd: c_int, vector: *const iovec, len: c_int, offset: off_t) -> isize, needs [Written(fd)],
-    |next| count(|| write_pieces(fd, vector, len, Some(offset), 0), next));
+    |next| written(fd, || write_pieces(fd, vector, len, Some(offset), 0), next));
 hook!(pwritev2 | pwritev64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize, needs [Written(fd)],
-    |next| count(|| write_pieces(fd, vector, len, optional(offset), flags), next));
+    |next| written(fd, || write_pieces(fd, vector, len, optional(offset), flags), next));
 
 hook!(fsync | fdatasync(fd: c_int) -> c_int, needs [fd], |next| {
     cancellation_point();
-    status(|| calls::sync(descriptor(fd)?), next)
+    noting_failure(fd, status(|| calls::sync(descriptor(fd)?), next))
 });
-hook!(syncfs(fd: c_int) -> c_int, needs [fd], |next| match next() {
+hook!(syncfs(fd: c_int) -> c_int, needs [fd], |next| noting_failure(fd, match next() {
     0 => status(|| Some(calls::sync_mount(descriptor(fd)?)), || 0),
     failed => failed,
-});
+}));
 // It returns nothing, so the caller ignores the result.
 hook!(sync() -> c_int, |next| {
     next();

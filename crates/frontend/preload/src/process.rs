@@ -85,6 +85,7 @@ static ON_EXIT: extern "C" fn() = {
 extern "C" fn end_process(status: c_int) -> ! {
     calls::before_exit();
     loop {
+        // Its hook checks the exit.
         unsafe { libc::syscall(libc::SYS_exit_group, status) };
     }
 }

@@ -50,6 +50,14 @@ fn system_call(arguments: &Arguments) -> Result<(), Errno> {
         #[cfg(target_arch = "x86_64")]
         libc::SYS_vfork => calls::before_child().map(|()| calls::before_vfork())?,
         libc::SYS_execve | libc::SYS_execveat => calls::before_exec()?,
+        libc::SYS_exit => {
+            calls::check_thread_exit(integer(arguments[1]));
+            calls::upgrade_all();
+        }
+        libc::SYS_exit_group => {
+            calls::check_exit(integer(arguments[1]));
+            calls::upgrade_all();
+        }
         // Without the C library's wrappers, all of these change one thread alone.
         libc::SYS_setfsuid | libc::SYS_setfsgid => {
             calls::leave_paths_to_kernel();

@@ -5,8 +5,11 @@
 //! holds that close until every change that the process had under way has been answered. An exit first
 //! cancels those changes, and releases the `fcntl` locks on lazy files. An `exec` only waits, since its
 //! close cannot be told from one by a program that lives on. Last, the engine waits for the commits.
+//!
+//! Nobody sees the result of that close. So the library first *checks* the exit or `exec`, by unlocking the
+//! whole guard. That waits in the same way, and fails if a change is lost or still in doubt.
 
-use emberfs_host::ProcStatus;
+use emberfs_host::{Origin, ProcStatus};
 use emberfs_shm::{ExecCookie, Slot};
 use emberfs_types::{Arrival, Call, CallId, Instant, Lock, Op, ProcessId};
 use rustc_hash::FxHashMap;
@@ -24,6 +27,7 @@ pub struct Closes {
 struct HeldClose {
     process: ProcessId,
     began: Instant,
+    is_check: bool,
     unlocks: usize,
     changes: Vec<(ChannelId, Slot)>,
 }
@@ -37,14 +41,20 @@ impl Server {
         })
     }
 
-    /// Takes the close of an exit guard, which comes as `unlock`.
-    pub(crate) fn hold_close(&mut self, id: CallId, process: ProcessId, thread: u32, unlock: Lock) {
+    /// Takes the close or the check of an exit guard, which comes as `unlock`.
+    pub(crate) fn hold_close(
+        &mut self,
+        id: CallId,
+        process: ProcessId,
+        origin: Origin,
+        unlock: Lock,
+    ) {
         if !self.changes_of(process).is_empty() && ProcStatus::all_lack_descriptors(process.pid) {
             self.decline_begun_changes(process);
             self.outputs.push(Output::Exiting(process));
         }
         let mut locked = self.open_files.lazy_and_locked(process);
-        if !locked.is_empty() && !ProcStatus::has_left_its_descriptors(thread) {
+        if !locked.is_empty() && !ProcStatus::has_left_its_descriptors(origin.thread) {
             locked.clear();
         }
         for (file, handle) in locked.iter().map(|it| (it.file, it.handle)) {
@@ -53,7 +63,9 @@ impl Server {
             self.submit(Awaited::Close(id), call);
         }
         let (unlocks, changes) = (locked.len(), self.changes_of(process));
-        let close = HeldClose { process, began: self.now, unlocks, changes };
+        // Of all requests for locks, only a close names its caller as an owner.
+        let is_check = origin.lock_owner.is_none();
+        let close = HeldClose { process, began: self.now, is_check, unlocks, changes };
         self.closes.held.insert(id, close);
         self.end_closes();
     }
@@ -80,11 +92,12 @@ impl Server {
 
     fn end_closes(&mut self) {
         let ended = self.closes.held.extract_if(|_, it| it.unlocks == 0 && it.changes.is_empty());
-        self.outputs.extend(ended.map(|(id, HeldClose { process, began, .. })| Output::Close {
-            id,
-            process,
-            open: None,
-            began,
+        self.outputs.extend(ended.map(|(id, HeldClose { process, began, is_check, .. })| {
+            if is_check {
+                Output::CheckExit { id, process, began }
+            } else {
+                Output::Close { id, process, open: None, began }
+            }
         }));
     }
 

@@ -189,6 +189,7 @@ impl Server {
     /// Inspects the engine's answer to a call from the mount. Every such answer must pass through
     /// here before the kernel gets it.
     pub fn observe(&mut self, id: CallId, answer: &Answer) {
+        self.end_mount_change(id, answer);
         if let Ok(Reply::Found(dir, Inode { kind: Kind::Directory, .. })) = answer {
             self.directories.note_shown_to_kernel(*dir);
         }
@@ -302,7 +303,7 @@ impl Server {
                     channel.lock_owner.get_or_insert(lock.owner);
                     channel.log.receiver.note_exit_guard();
                 }
-                self.hold_close(id, call.caller.process, origin.thread, *lock);
+                self.hold_close(id, call.caller.process, origin, *lock);
                 return Intercepted::Held;
             }
             _ => Err(Errno::EPERM),

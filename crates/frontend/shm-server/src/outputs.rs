@@ -29,6 +29,9 @@ pub enum Output {
     /// [`crate::Server::handle_answer`], or to the mount for a close that was [held](crate::Intercepted::Held).
     #[expect(missing_docs, reason = "the fields are those of the engine's `Close`")]
     Close { id: CallId, process: ProcessId, open: Option<(FileId, Handle)>, began: Instant },
+    /// The same for the library's check of an exit or an `exec`, whose answer goes to the mount.
+    #[expect(missing_docs, reason = "the fields are those of the engine's `Close`")]
+    CheckExit { id: CallId, process: ProcessId, began: Instant },
     /// Raise the kernel's size of a file to the end of an append, and then call
     /// [`crate::Server::handle_raised`].
     RaiseSize(CallId, FileId, u64),

@@ -10,6 +10,7 @@
 //!       64 │ taken, freed    the node's progress        │
 //!       80 │ appended        where a logged append ends │
 //!      128 │ counters        the process's own counts   │
+//!      192 │ unconfirmed     its exit must be checked   │
 //!      256 │ 8 × slot: a state and an outcome         │
 //!     2304 │ 8 × doubt       only in an intent file     │
 //!     4096 ├────────────────────────────────────────────┤
@@ -42,6 +43,9 @@ pub const FREED: usize = 72;
 /// An [`Appended`].
 pub const APPENDED: usize = 80;
 const COUNTERS_START: usize = 128;
+/// Zero unless a change that has returned to the process may be lost, without the process having had an error since.
+/// Both ends add to it. The node clears it upon the commit, and the library upon an error.
+pub const UNCONFIRMED: usize = 192;
 
 /// What became of a log's last logged append.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -13,7 +13,7 @@ use rustix::thread::futex::{self, Timespec};
 use crate::layout::{
     self, APPENDED, ATTACHED, Appended, Counter, FREED, GENERATION, GUARDED, Generation, Header,
     LOG_BYTES, OUTCOME_MAX, READ_MAX, REQUEST_MAX, RING_BYTES, RING_START, SLOTS, SYNC_TIME, Slot,
-    TAIL, TAKEN, Tail, WRITE_MAX,
+    TAIL, TAKEN, Tail, UNCONFIRMED, WRITE_MAX,
 };
 use crate::memory::Memory;
 use crate::{ControlView, Outcome, Request, liveness};
@@ -83,6 +83,7 @@ impl Sender {
         self.publish(request, payload, None, |tail, current| {
             current == generation && !tail.has(Tail::IDLE)
         })
+        .inspect(|_| self.note_unconfirmed())
     }
 
     /// Forgets the last logged append, which must have been answered. Comes before logging the next.
@@ -115,6 +116,21 @@ impl Sender {
         if word.load(Relaxed) == 0 {
             word.store(1, Relaxed);
         }
+    }
+
+    /// Notes that the process has a change which may be lost.
+    pub fn note_unconfirmed(&self) {
+        self.memory.u64(UNCONFIRMED).fetch_add(1, SeqCst);
+    }
+
+    /// Notes that the process is being given an error, which stands for all such changes.
+    pub fn note_reported(&self) {
+        self.memory.u64(UNCONFIRMED).store(0, SeqCst);
+    }
+
+    /// Whether it has a change that is neither known to be committed, nor followed by such an error.
+    pub fn has_unconfirmed(&self) -> bool {
+        self.memory.u64(UNCONFIRMED).load(SeqCst) != 0
     }
 
     /// Tells the node how long an fsync took.

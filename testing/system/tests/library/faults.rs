@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use emberfs_harness::{Cluster, Signal, send_signal, wait_for};
 use emberfs_shm::{ControlView, Handshake, SOCKET};
 use emberfs_types::VolumeId;
+use nix::sys::wait::{WaitStatus, waitpid};
 use rustix::fs::{FlockOperation, OFlags, flock};
 use rustix::io::Errno;
 
@@ -425,7 +426,9 @@ fn syncfs_succeeds_only_once_every_change_on_the_node_is_committed() {
         cluster.cut(1, None, emberfs_harness::Direction::Both).unwrap();
         // On a starved machine the lease may have run out already, and then there is nothing to lose.
         let flag = cluster.dir().join("written");
-        in_child(|| drop(write("lost  ").and_then(|()| fs::write(&flag, ""))));
+        let writer = Child::fork(|| drop(write("lost  ").and_then(|()| fs::write(&flag, ""))));
+        let has_succeeded = waitpid(writer.0, None) == Ok(WaitStatus::Exited(writer.0, 0));
+        assert_eq!(has_succeeded, !flag.exists(), "it has exited with 0 over its write");
         if flag.exists() {
             assert_eq!(errno(syncfs(&top)), libc::EIO, "it cannot be committed");
             let read = || fs::read(elsewhere.join("file")).ok();

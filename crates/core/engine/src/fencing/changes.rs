@@ -93,6 +93,13 @@ impl<L: RecoveryTable> Writers<L> {
             && self.changes.leased.values().all(VecDeque::is_empty)
     }
 
+    /// The processes that have been told of a change which is not known to be committed.
+    pub fn uncommitted_writers(&self) -> impl Iterator<Item = ProcessId> {
+        let appended = self.changes.appended.values().flatten().filter(|it| it.open.is_none());
+        let leased = self.changes.leased.values().flatten().map(|(it, _)| it);
+        appended.map(|it| &it.change).chain(leased).filter_map(|it| it.process)
+    }
+
     /// Records an unstable change. `named` are the files that it gave a name or took one from, whose
     /// fsyncs cover it too.
     pub fn appended(

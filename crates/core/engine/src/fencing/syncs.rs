@@ -44,6 +44,11 @@ impl ToldSyncs {
 }
 
 impl<L: RecoveryTable> Writers<L> {
+    /// Whether a process has been fenced, and has yet to get the error for that.
+    pub fn has_unreported_loss(&self, process: ProcessId) -> bool {
+        self.fences_of(process).any(|it| matches!(it, Scope::Process(..)) && self.is_unreported(it))
+    }
+
     /// Whether a process's `syncfs` of a descriptor for `file` must fail. That counts as the report.
     /// Neither the kernel nor an earlier library names the descriptor's `handle`, which may then be any of the file's.
     pub fn report_losses(

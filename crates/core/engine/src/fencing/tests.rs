@@ -417,13 +417,9 @@ fn a_table_that_was_full_is_empty_once_its_files_are_closed() {
 
 /// LI5.
 #[test]
-#[should_panic(expected = "the syncfs has succeeded over a lost write")]
-fn known_bug_a_syncfs_of_a_directory_misses_a_loss_that_a_stranger_was_told_of() {
+fn a_strangers_syncfs_does_not_use_up_the_error_of_the_writers_exit() {
     let mut writers = start(MemoryRecoveryTable::new(SLOTS));
     writers.lose(Unconfirmed::of(&call(WRITER, 2, write())));
-    writers.forget(WRITER);
     assert!(writers.report_losses(OTHER, FileId::from_number(3), None));
-    let next_step = ProcessId { pid: 3, started: 3 };
-    let has_failed = writers.report_losses(next_step, FileId::ROOT, None);
-    assert!(has_failed, "the syncfs has succeeded over a lost write");
+    assert!(writers.has_unreported_loss(WRITER) && !writers.has_unreported_loss(OTHER));
 }

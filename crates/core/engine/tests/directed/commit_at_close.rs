@@ -73,6 +73,30 @@ fn a_close_reports_a_loss_to_its_writer_and_uses_up_no_error() {
 }
 
 #[test]
+fn the_check_of_an_exit_fails_in_time_while_a_write_cannot_be_committed() {
+    let (mut rig, writer, reader) = with_doomed_write();
+    let began = rig.now();
+    assert_eq!(rig.check_exit(reader), Ok(Reply::Done));
+    assert_eq!(rig.check_exit(writer), Err(Errno::EIO));
+    assert_exits_in_time(&mut rig, writer, began);
+}
+
+#[test]
+fn the_check_of_an_exit_fails_after_a_loss_until_a_change_has_reported_that() {
+    let (mut rig, writer, reader) = with_doomed_write();
+    rig.run(LONG);
+    rig.heal();
+    rig.run(LONG);
+    assert_eq!(rig.check_exit(reader), Ok(Reply::Done));
+    for _ in 0..2 {
+        assert_eq!(rig.check_exit(writer), Err(Errno::EIO));
+        assert_eq!(rig.close(writer, false), Err(Errno::EIO));
+    }
+    assert_eq!(rig.call(writer, write("later")), Err(Errno::EIO));
+    assert_eq!(rig.check_exit(writer), Ok(Reply::Done));
+}
+
+#[test]
 fn a_close_does_not_repeat_the_error_of_its_descriptors_fsync() {
     let (mut rig, writer, _) = with_doomed_write();
     assert_eq!(rig.call(writer, Op::Sync), Err(Errno::EIO));

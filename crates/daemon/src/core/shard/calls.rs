@@ -68,7 +68,11 @@ impl Shard {
                 }
                 if call.handle.is_some() && call.op.mutates() {
                     let process = call.caller.process;
-                    self.engine.note_exit_guard(process, self.library.has_exit_guard(process));
+                    let has_guard = self.library.has_exit_guard(process);
+                    self.engine.note_exit_guard(process, has_guard);
+                    if has_guard && !matches!(call.op, Op::Lock { .. }) {
+                        self.library.note_mount_change(id, process);
+                    }
                 }
                 self.admit_with_handle(id, call);
             }
@@ -137,6 +141,7 @@ impl Shard {
                     | Output::Interrupt(_)
                     | Output::Exiting(_)
                     | Output::Close { .. }
+                    | Output::CheckExit { .. }
             );
             match output {
                 Output::Loss(loss) => fence(loss, &mut self.engine),
@@ -163,6 +168,11 @@ impl Shard {
                 Output::Close { id, process, open, began } => {
                     self.close(id, Close { process, open, began });
                 }
+                Output::CheckExit { id, process, began } => {
+                    if let Some(answer) = self.engine.handle_exit_check(id, process, began) {
+                        self.answer(id, answer);
+                    }
+                }
                 Output::RaiseSize(id, file, size) => {
                     self.tend_at = self.now;
                     let mut session = self.common.mount.session();
@@ -183,6 +193,12 @@ impl Shard {
             self.engine.end_lock_files(close.process, is_exiting);
         }
         self.engine.handle_close(id, close).is_none_or(|answer| self.answer(id, answer))
+    }
+
+    /// Tells processes that their changes are committed, for the sake of their exits.
+    pub(super) fn confirm_changes(&mut self) {
+        let engine = &self.engine;
+        self.library.confirm(engine.uncommitted_writers(), |it| engine.has_unreported_loss(it));
     }
 
     pub(super) fn admit(&mut self, id: CallId, call: Call) {

@@ -412,12 +412,16 @@ impl Shard {
         while again {
             self.engine.set_bulk_only(self.admission.is_bulk_only(self.now));
             self.deadline = self.engine.turn();
+            self.confirm_changes();
             again = self.take_outputs(poller)?;
             self.deadline = self.deadline.min(self.net.flush(self.now));
             // On tmpfs the flush completes at once, so a replica acknowledges in this same turn.
             self.engine.journal_mut().start_flush();
             again |= self.report_flush()?;
             self.replies.deliver(&self.common.completions, self.now);
+        }
+        if self.library.has_new_changes() {
+            self.confirm_changes();
         }
         self.admission.look_ahead(|| self.engine.uncommitted());
         self.finish_syncs();

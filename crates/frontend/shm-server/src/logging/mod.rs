@@ -216,6 +216,7 @@ impl Server {
         if answer.is_err() {
             receiver.revoke();
         }
+        self.await_confirmation(self.channels[&id].process);
     }
 }
 

@@ -1,0 +1,79 @@
+//! Keeps a process from ending in success over a change that it may have lost (R6).
+//!
+//! The kernel's close of the [exit guard](crate::connection::Connection::guard_exit) waits for the process's changes,
+//! but by then the status is fixed. So an exit with status 0 and an `exec` first ask the node through the guard,
+//! unless the process log shows that every change is committed, or has been followed by an error.
+
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::Ordering::SeqCst;
+
+use emberfs_types::{Errno, Lock};
+
+use crate::connection::{CHANNELS_MAX, ChannelSlot};
+use crate::hidden::LOCK_OWNERS;
+use crate::open_file::{Descriptor, with_descriptor};
+use crate::process::Process;
+use crate::sys;
+
+const MESSAGE: &[u8] = b"emberfs: killed in place of exiting with 0, since a change may be lost\n";
+
+/// Waits until the process's changes are committed, and fails if one is lost or stays in doubt.
+pub fn confirm_changes() -> Result<(), Errno> {
+    let Some(process) = Process::get() else { return Ok(()) };
+    let is_unconfirmed = |&index: &usize| {
+        let known = process.channels.get(index).map_or(Some(false), ChannelSlot::has_unconfirmed);
+        known.unwrap_or_else(|| LOCK_OWNERS[index].is_kept())
+    };
+    (0..CHANNELS_MAX).filter(is_unconfirmed).try_for_each(|index| {
+        let _guards = (sys::BlockedSignals::for_upgrade(), sys::NoCancellation::new());
+        let guard = LOCK_OWNERS[index].number().ok_or(Errno::EIO)?;
+        sys::lock(sys::borrow(guard), libc::F_UNLCK, (0, Lock::END)).map_err(|_| Errno::EIO)
+    })
+}
+
+/// Comes last in an exit. Any status but 0 tells of a failure already, and is kept.
+pub fn check_exit(status: i32) {
+    if is_success(status) && confirm_changes().is_err() {
+        kill();
+    }
+}
+
+/// The same for the end of a thread, which is an exit if the process has no other.
+pub fn check_thread_exit(status: i32) {
+    if Process::get().is_some_and(|process| !process.has_threads.load(SeqCst)) {
+        check_exit(status);
+    }
+}
+
+/// The same for `exit`, which would flush the streams only after this, and ignore their errors.
+pub(crate) fn check_exit_with_streams(status: i32) {
+    if is_success(status) && sys::flush_streams(crate::io::is_on_mount).is_some_and(means_loss) {
+        kill();
+    }
+    check_exit(status);
+}
+
+/// Notes that a write or a sync through `fd` is failing with `errno`. The kernel may have made that call.
+pub fn note_failure(fd: BorrowedFd) {
+    let note = |it: Descriptor| {
+        it.process.note_reported(it.key);
+        Some(Ok(()))
+    };
+    if means_loss(sys::errno()) {
+        sys::preserving_errno(|| with_descriptor(fd, note));
+    }
+}
+
+const fn is_success(status: i32) -> bool {
+    status.trailing_zeros() >= u8::BITS
+}
+
+const fn means_loss(errno: i32) -> bool {
+    matches!(errno, libc::EIO | libc::ENOTCONN | libc::ECONNABORTED)
+}
+
+fn kill() {
+    if let Some(process) = Process::get() {
+        process.kill(MESSAGE);
+    }
+}
