@@ -4,6 +4,7 @@
 //! are not the real code, but every schedule within their bounds is checked.
 //!
 //! - [`volume`]: commit, the volume lease, takeover, handover, and restart with any disk.
+//! - [`membership`]: replacing copies by joint consensus, under a map that may be restored.
 //! - [`leases`]: file leases and the writes under them, assuming the stream that `volume` checks.
 //! - [`losses`]: an fsync over another machine's write, when that write is lost.
 //! - [`next_holders`]: a lock that is granted ahead of its commit.
@@ -21,7 +22,9 @@
 
 pub mod leases;
 pub mod losses;
+pub mod membership;
 pub mod next_holders;
+mod nodes;
 pub mod revocation;
 pub mod volume;
 

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use emberfs_model::leases::Leases;
+use emberfs_model::membership::Memberships;
 use emberfs_model::next_holders::NextHolders;
 use emberfs_model::revocation::Revocation;
 use emberfs_model::volume::Volume;
@@ -10,6 +11,7 @@ use emberfs_model::volume::Volume;
 const USAGE: &str = "\
 usage: emberfs-model commit EPOCHS WRITES FAULTS     the volume, without its lease
        emberfs-model volume EPOCHS WRITES FAULTS     the volume, with it
+       emberfs-model membership NODES EPOCHS WRITES REPLACEMENTS
        emberfs-model leases CALLS CALLS LOCAL_WRITES GRANTS TAKEOVERS
        emberfs-model locks  CALLS CALLS LOCAL_WRITES GRANTS TAKEOVERS
        emberfs-model next holders  TURNS TURNS TURNS TAKEOVERS
@@ -25,6 +27,10 @@ fn main() -> ExitCode {
         ("commit" | "volume", &[epochs, writes, faults]) => {
             let leases = name == "volume";
             Volume { epochs, writes, faults, leases, proofs: true, flaw: None }.check(threads)
+        }
+        ("membership", &[nodes, epochs, writes, replacements]) => {
+            Memberships { nodes, epochs, writes, replacements, restores: true, flaw: None }
+                .check(threads)
         }
         ("leases" | "locks", &[first, second, local_writes, grants, takeovers]) => {
             let (calls, locks) = ([first, second], name == "locks");

@@ -3,6 +3,7 @@
 use emberfs_model::Verdict;
 use emberfs_model::leases::{self, Leases};
 use emberfs_model::losses::{self, Losses};
+use emberfs_model::membership::{self, Memberships};
 use emberfs_model::next_holders::{self, NextHolders};
 use emberfs_model::revocation::{self, Revocation};
 use emberfs_model::volume::{self, Volume};
@@ -16,6 +17,11 @@ const COMMIT: Volume =
 const RESTARTS: Volume = Volume { epochs: 2, faults: Volume::UNLIMITED, ..COMMIT };
 const LEASE: Volume =
     Volume { epochs: 2, writes: 1, faults: 1, leases: true, proofs: false, flaw: None };
+const MEMBERSHIPS: Memberships =
+    Memberships { nodes: 4, epochs: 2, writes: 1, replacements: 1, restores: true, flaw: None };
+const TWO_REPLACEMENTS: Memberships = Memberships { writes: 0, replacements: 2, ..MEMBERSHIPS };
+const THREE_EPOCHS: Memberships =
+    Memberships { epochs: 3, writes: 0, restores: false, ..MEMBERSHIPS };
 const ONE_HOLDER: Leases = Leases {
     calls: [3, 0],
     local_writes: 1,
@@ -64,6 +70,21 @@ fn confirmed_records_and_the_lease_survive_restarts_with_a_proof() {
 #[test]
 fn the_volume_lease_ends_before_a_successor_serves() {
     assert_sound(&LEASE.check(THREADS));
+}
+
+#[test]
+fn confirmed_records_survive_replacements_under_a_restored_map() {
+    assert_sound(&MEMBERSHIPS.check(THREADS));
+}
+
+#[test]
+fn an_epoch_has_one_primary_through_two_replacements_under_a_restored_map() {
+    assert_sound(&TWO_REPLACEMENTS.check(THREADS));
+}
+
+#[test]
+fn confirmed_records_survive_a_replacement_and_two_takeovers() {
+    assert_sound(&THREE_EPOCHS.check(THREADS));
 }
 
 #[test]
@@ -129,6 +150,14 @@ caught! { volume::Volume:
     catches_a_promise_forgotten_in_a_restart: LEASE, ForgetPromises => FRESH;
     catches_a_deposed_primary_voting_at_once: LEASE, DeposedVotesAtOnce => FRESH;
     catches_old_records_committed_by_counting: Volume { epochs: 4, faults: 0, ..COMMIT }, CountOlderEpochs => AGREED;
+}
+
+caught! { membership::Memberships:
+    catches_votes_kept_under_a_newer_membership: TWO_REPLACEMENTS, KeepVotes => UNIQUE;
+    catches_a_vote_without_its_membership: MEMBERSHIPS, VoteWithoutMembership => KEPT;
+    catches_a_replacement_unknown_to_the_old_copies: MEMBERSHIPS, SettleUnheard => KEPT;
+    catches_new_copies_that_lack_a_commit: MEMBERSHIPS, SettleBehind => KEPT;
+    catches_a_commit_without_the_new_copies: MEMBERSHIPS, CommitWithoutNewCopies => KEPT;
 }
 
 caught! { leases::Leases:
