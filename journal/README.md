@@ -238,6 +238,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [K7. A fault that ends just as an election begins costs a second lease term](bugs/k7-claim-after-renewal.md)
 - [K12. A shared area that hangs while it is idle delays one call](bugs/k12-idle-disk-hangs.md)
 - [K24. The library's ARM64 trampoline had never run](bugs/k24-arm64-trampoline.md)
+- [S8. A candidate won with a vote from an older membership](bugs/s8-candidate-keeps-its-votes.md)
 - [K27. Restoring the map brings back the top directory's old owner and mode](bugs/k27-restore-reverts-top-directory.md)
 - [K31. A primary whose reads hung failed calls for 2 s](bugs/k31-leased-write-needs-a-read.md)
 - [K43. A damaged block of a recent table cost rows that were sound](bugs/k43-recent-table-costs-sound-rows.md)

@@ -1,7 +1,7 @@
 //! A map that is restored from a backup, and an operator who gives up on the wrong node.
 
 use emberfs_replication::{RoleName, WaitingFor};
-use emberfs_types::{LEASE_TERM, NodeId, Placement};
+use emberfs_types::{Epoch, LEASE_TERM, NodeId, Placement};
 
 use super::{V, expect_identical_copies, expect_primary, running, status};
 use crate::oracle::Oracle;
@@ -70,6 +70,61 @@ fn former_copies_do_not_take_over_under_a_restored_map() {
         assert_eq!(world.map[&V].copies, [A, E, D]);
         expect_identical_copies(&mut world);
     }
+}
+
+#[test]
+fn a_candidate_does_not_win_with_a_vote_that_it_got_under_an_older_membership() {
+    let mut world = running();
+    world.write_interval = None;
+    world.run(ms(100));
+    // Only A and D hear of the joint membership, and A's daemon restarts.
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(1000), |world| world.status(D, V).is_some_and(|it| it.trusted)).unwrap();
+    world.cuts.extend([(A, B), (B, A), (A, C), (D, B), (D, C)]);
+    world.run(ms(300));
+    world.kill_daemon(A);
+    world.cuts.remove(&(A, C));
+    world.choked.insert(A);
+    world.start(A);
+    world.run(ms(500));
+
+    // A and B both claim epoch 2, since the map goes back between their claims.
+    let backup = world.map[&V].clone();
+    world.map_cuts.extend([C, D]);
+    world.map_delay = ms(700);
+    world.run_until(LEASE_TERM, |world| world.map[&V].epoch > backup.epoch).unwrap();
+    world.restore(backup);
+    world.map_delay = ms(0);
+    world.map_cuts.insert(B);
+    world.run_until(ms(1000), |world| status(world, A).role == RoleName::Candidate).unwrap();
+    world.map_cuts.remove(&B);
+    world.cuts.insert((A, C));
+    world.choked.clear();
+
+    // B wins with C's vote, and then seats D, which has voted for A.
+    expect_primary(&mut world, &[B], ms(1500));
+    world.run_until(ms(1000), |world| world.sealed(D, V) == Epoch(2)).unwrap();
+    world.run(ms(50));
+    assert_eq!((status(&world, A).role, status(&world, A).epoch), (RoleName::Candidate, Epoch(2)));
+    world.isolate(A);
+    world.cuts.remove(&(D, B));
+    world.write_interval = Some(ms(5));
+    world.act(B, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(500), |world| world.map[&V].copies == [A, B, D]).unwrap();
+    world.run(ms(100));
+
+    // If A won now, it would admit D with an empty disk, and they would go on without B's records.
+    world.crash(B);
+    world.cuts.clear();
+    world.map_cuts.clear();
+    world.run(ms(50));
+    world.replace_disk(D, world.empty_disk());
+    world.start(D);
+    expect_no_primary(&mut world);
+    world.start(B);
+    expect_primary(&mut world, &[B], 2 * LEASE_TERM);
+    world.run(ms(2000));
+    expect_identical_copies(&mut world);
 }
 
 /// The nodes that are up wait, and say for what. Then all start, and the operator gives the word.
