@@ -30,3 +30,6 @@ The pre-votes have already exchanged the memberships, so a candidate rarely lear
 
 - `a_candidate_does_not_win_with_a_vote_that_it_got_under_an_older_membership` plays the history on the real core. Without the fix, the oracle reports that a committed record was lost.
 - The model had no memberships, and so could not see this. The new one, `membership`, has joint consensus and a map that forgets claims. With the old rule it finds two primaries of one epoch in 15 steps.
+
+An independent test killed the primary of five real nodes 10 to 500 ms into a move with a rebuild, beside a writer, 14 times with each build.
+The longest gap was 3.04 s with the fix and 3.05 s without, and none of 8,143 confirmed files was lost. It did not restore etcd, so the history itself has run only in the core and the model.
