@@ -19,6 +19,47 @@ tests:
             exp_annotations:
               summary: "Volume /v has no primary, so its mail cannot be reached."
               action: "Run `emberfs status` on a node with a copy. Runbook: A lost quorum."
+  - name: a volume whose nodes have all gone wakes somebody for as long as it is missing, and a removed one does not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="emberfs", instance="a"}', values: 1x4 0x90}
+      - {series: 'up{job="emberfs", instance="b"}', values: 1x4 0x90}
+      - {series: 'up{job="emberfs", instance="c"}', values: 1x95}
+      - {series: 'emberfs_cluster_volumes{instance="c"}', values: 3 2x94}
+      - {series: 'emberfs_volume_available{instance="a", volume="1", path="/lost"}', values: 1x4 stale}
+      - {series: 'emberfs_volume_available{instance="b", volume="1", path="/lost"}', values: 1x4 stale}
+      - {series: 'emberfs_volume_available{instance="a", volume="2", path="/removed"}', values: 1 stale}
+      - {series: 'emberfs_volume_available{instance="c", volume="2", path="/removed"}', values: 1 stale}
+      - {series: 'emberfs_volume_available{instance="c", volume="3", path="/sound"}', values: 1x95}
+    alert_rule_test:
+      - {alertname: EmberfsVolumeSilent, eval_time: 4m}
+      - {alertname: EmberfsVolumesMissing, eval_time: 4m}
+      - {alertname: EmberfsClusterDown, eval_time: 10m}
+      - alertname: EmberfsVolumeSilent
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, volume: "1", path: /lost}
+            exp_annotations:
+              summary: "No node with a copy of /lost answers, so its mail cannot be reached."
+              action: "Run `emberfs status --cluster` on any server that is up. Runbook: A lost quorum."
+      - alertname: EmberfsVolumesMissing
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "No node reports a copy of 1 of the volumes."
+              action: "Run `emberfs status --cluster` on any server that is up, and check that every node is scraped."
+  - name: a cluster that is gone wakes somebody, even once its targets are no longer discovered
+    interval: 1m
+    input_series:
+      - {series: 'up{job="emberfs", instance="a"}', values: 1x4 0x4 stale}
+    promql_expr_test:
+      - expr: count(min_over_time(ALERTS{alertname="EmberfsClusterDown", alertstate="firing"}[1m]))
+        eval_time: 8m
+        exp_samples: [{labels: "{}", value: 1}]
+      - expr: count(min_over_time(ALERTS{alertname="EmberfsClusterDown", alertstate="firing"}[1m]))
+        eval_time: 30m
+        exp_samples: [{labels: "{}", value: 1}]
   - name: a reboot wakes nobody, but a copy that is not rebuilt does
     interval: 1m
     input_series:

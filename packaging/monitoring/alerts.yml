@@ -11,6 +11,34 @@ groups:
         annotations:
           summary: "Volume {{ $labels.path }} has no primary, so its mail cannot be reached."
           action: "Run `emberfs status` on a node with a copy. Runbook: A lost quorum."
+      # A volume's series vanish with its last copy, so the next three look for what is missing.
+      - alert: EmberfsVolumeSilent
+        # Those of a removed volume vanish too, but its nodes stay up. This names the volume, for an hour.
+        expr: >-
+          count by (volume, path) (last_over_time(emberfs_volume_available[1h]) and on (instance) up == 0) >= 2
+          unless on (volume) emberfs_volume_available
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node with a copy of {{ $labels.path }} answers, so its mail cannot be reached."
+          action: "Run `emberfs status --cluster` on any server that is up. Runbook: A lost quorum."
+      - alert: EmberfsVolumesMissing
+        # This lasts, and also covers nodes that run without their disks. The median ignores a node whose map is old.
+        expr: >-
+          floor(quantile(0.5, emberfs_cluster_volumes))
+          - (count(count by (volume) (emberfs_volume_available)) or vector(0)) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node reports a copy of {{ $value }} of the volumes."
+          action: "Run `emberfs status --cluster` on any server that is up, and check that every node is scraped."
+      - alert: EmberfsClusterDown
+        expr: absent(up{job="emberfs"} == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node answers, or none is scraped as the job emberfs."
+          action: "Check the servers and the network. Runbook: The whole cluster is lost."
       - alert: EmberfsNodeCutOff
         expr: emberfs_ready == 0 or emberfs_unreachable_volumes > 0
         for: 2m

@@ -86,6 +86,9 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The node's view of the map, for the root and the volumes that it holds or uses.
     pub placements: Vec<Placement>,
+    /// How many volumes the whole cluster has, in that view.
+    #[serde(default)]
+    pub volume_count: usize,
     /// What its shared area has done.
     pub store: emberfs_rocks::Counters,
     /// When the volumes that it holds were last backed up.

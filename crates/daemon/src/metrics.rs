@@ -29,6 +29,7 @@ const NODE: &[Family<Status>] = &[
     ("ready", "Whether the node reaches any of its volumes.", |it| it.is_ready().into()),
     ("uptime_seconds", "How long the daemon has run.", |it| it.uptime.as_secs_f64()),
     ("unreachable_volumes", "Volumes in use, with no copy here, whose primary is unreachable.", |it| it.unreachable().count() as f64),
+    ("cluster_volumes", "The volumes of the whole cluster, including those of which no node reports a copy.", |it| it.volume_count as f64),
     ("map_up", "Whether the map answers. No takeover is possible without it.", |it| (!it.map_down).into()),
     ("certificate_remaining_seconds", "The time until the node's certificate expires. It is negative once it has, and infinite without TLS.", |it| it.certificate_seconds_left.map_or(f64::INFINITY, |left| left as f64)),
     ("journal_fill_ratio", "The share of the journal in use.", |it| it.journal_fill),

@@ -179,6 +179,10 @@ impl Namespace {
         self.volumes.rows()
     }
 
+    pub fn volume_count(&self) -> usize {
+        self.volumes.count()
+    }
+
     /// A volume's entry, with the path at which it appears.
     pub fn placement(&self, volume: VolumeId) -> Option<Placement> {
         let mut entry = self.volumes.placement(volume)?;

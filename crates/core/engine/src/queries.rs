@@ -172,6 +172,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.namespace.placement(volume)
     }
 
+    /// How many volumes the cluster has, as far as this node has heard.
+    pub fn volume_count(&self) -> usize {
+        self.namespace.volume_count()
+    }
+
     /// The entry of the volume that holds the file at the end of these names.
     pub fn locate(&self, path: &[Name]) -> Option<Placement> {
         self.namespace.locate(path)

@@ -44,6 +44,31 @@ fn prometheus_accepts_the_rules_and_the_dashboard_and_alerts_fire_when_they_shou
 }
 
 #[test]
+fn the_dashboard_counts_the_volumes_whose_nodes_have_all_gone() {
+    let series = [
+        (r#"up{instance="a"}"#, "1 0x120"),
+        (r#"up{instance="b"}"#, "1x100 0x20"),
+        (r#"emberfs_cluster_volumes{instance="b"}"#, "2x100 stale"),
+        (r#"emberfs_volume_available{instance="a",volume="1"}"#, "1 stale"),
+        (r#"emberfs_replica_in_sync{instance="a",volume="1"}"#, "1 stale"),
+        (r#"emberfs_volume_available{instance="b",volume="2"}"#, "1x100 stale"),
+        (r#"emberfs_replica_in_sync{instance="b",volume="2"}"#, "1x100 stale"),
+    ];
+    let series = series.map(|(series, values)| json!({"series": series, "values": values}));
+    // The first two panels count the volumes that are unavailable, and those that are short of a copy.
+    let checks = dashboard_queries().into_iter().take(2).flat_map(|query| {
+        [("0m", 0), ("2m", 1), ("90m", 1), ("110m", 2)].map(|(time, count)| {
+            json!({"expr": query, "eval_time": time, "exp_samples": [{"labels": "{}", "value": count}]})
+        })
+    });
+    let checks: Vec<_> = checks.collect();
+    let test = json!({"interval": "1m", "input_series": series, "promql_expr_test": checks});
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, json!({"tests": [test]}).to_string()).unwrap();
+    expect(promtool(&["test", "rules"]).arg(file.path()), 0, &["SUCCESS"]);
+}
+
+#[test]
 fn a_node_reports_what_the_rules_and_the_dashboard_ask_for_and_follows_a_fault() {
     let cluster = healthy_cluster();
     let ask = |node, path| get(&cluster.http(node).unwrap(), path).unwrap();
@@ -58,6 +83,14 @@ fn a_node_reports_what_the_rules_and_the_dashboard_ask_for_and_follows_a_fault()
         let is_sampled = before.lines().any(|line| line.split([' ', '{']).next() == Some(name));
         assert!(is_sampled, "no node reports {name}");
     }
+
+    let (volume, count) = (cluster.mount(1).join("mail"), "emberfs_cluster_volumes");
+    for (verb, expected) in [("create", 2), ("remove", 1)] {
+        cluster.emberfs(&[&"volume", &verb, &volume]).unwrap();
+        wait_for(count, || (value(&ask(2, "/metrics").1, count) == expected).then_some(()))
+            .unwrap();
+    }
+    let (_, before) = ask(1, "/metrics");
 
     // Each fsync is counted once, and as no shorter than the flushes that it waits for.
     let delay = std::time::Duration::from_millis(60);

@@ -213,6 +213,10 @@ impl Coordinator {
             failed_fsyncs,
             peers,
             placements,
+            volume_count: self
+                .common
+                .mailboxes
+                .ask(ShardId::FIRST, |shard| shard.engine().volume_count()),
             library,
             engine,
         }
