@@ -73,23 +73,24 @@ impl Undelete {
     /// The files that have been moved within a removed directory, each with the folder that it has left.
     pub(super) fn filed_below(&self, top: &Directory) -> Result<InFolders> {
         let (mut then, mut now) = (InFolders::new(), InFolders::new());
-        // Those of `now` that a user sees.
-        let mut seen = InFolders::new();
+        // Those of each that a user could see.
+        let (mut was_seen, mut seen) = (InFolders::new(), InFolders::new());
         let mut waiting = BTreeMap::from([(top.path.clone(), top.former.clone())]);
         let mut existing = BTreeSet::from([top.path.clone()]);
         while let Some((dir, former)) = waiting.pop_first() {
             if is_too_long(&dir) {
                 continue;
             }
+            let is_seen = !is_for_deliveries(&dir);
             for removal in former.iter().filter_map(|it| self.removals.get(it)).flatten() {
                 if removal.kind == Kind::Directory {
                     waiting.entry(self.place_of(&dir, removal)).or_default().push(removal.inode);
                 } else {
                     then.insert((removal.inode, folder_of(&dir)));
+                    was_seen.extend(is_seen.then(|| (removal.inode, folder_of(&dir))));
                 }
             }
             let found = if existing.contains(&dir) { list(&dir, |_| true)? } else { Vec::new() };
-            let is_seen = !is_for_deliveries(&dir);
             for (path, id, is_directory) in
                 found.into_iter().filter(|it| it.1.volume == self.volume)
             {
@@ -104,8 +105,10 @@ impl Undelete {
         }
         let mut arrivals = BTreeMap::<_, usize>::new();
         seen.difference(&then).for_each(|(inode, _)| *arrivals.entry(inode).or_default() += 1);
+        // A delivery by `link` has left a name in `tmp`, which stays there when the message is filed.
+        let only_in_tmp = was_seen.difference(&seen).filter(|it| now.contains(it));
+        let mut lacking: Vec<_> = then.difference(&now).chain(only_in_tmp).collect();
         // A folder that is not back can have lost a file only by being renamed itself.
-        let mut lacking: Vec<_> = then.difference(&now).collect();
         lacking.sort_by_key(|(_, folder)| !existing.contains(folder));
         lacking.retain(|(inode, _)| {
             arrivals.get_mut(inode).filter(|left| **left > 0).map(|left| *left -= 1).is_some()
