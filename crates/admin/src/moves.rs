@@ -22,6 +22,17 @@ pub struct Location {
     pub epoch: Epoch,
 }
 
+/// The answer to `locate`.
+#[derive(Serialize)]
+pub struct Located {
+    /// Where the path is kept.
+    #[serde(flatten)]
+    pub location: Location,
+    /// Whether only the node's copy of the map says so. That lacks what has changed while the node could not
+    /// reach the map, so the path may be in a newer volume.
+    pub hint: bool,
+}
+
 impl From<&Placement> for Location {
     fn from(placement: &Placement) -> Self {
         let &Placement { volume, primary, epoch, .. } = placement;

@@ -97,6 +97,8 @@ pub enum Request {
     Usage(NodeId, usage::Query),
     /// Lets this node's copy catch up, although it may have the last sound version of some data (R18).
     AcceptImport(VolumeId),
+    /// Has the node read the map soon. Gives [`Response::MapReads`]. Any user may ask this.
+    ProbeMap,
 }
 
 /// A fault to inject.
@@ -140,6 +142,8 @@ pub enum Response {
     Unconfirmed(Vec<NodeId>),
     /// How far a scan for `emberfs du` has come.
     Usage(usage::Progress),
+    /// How many of the reads that [`Request::ProbeMap`] asks for have succeeded so far.
+    MapReads(u64),
 }
 
 /// A response, or the reason why the node will not give one.

@@ -5,14 +5,21 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use emberfs_admin::moves::Located;
 use emberfs_admin::{self as admin, Request, Response, mounts};
 use emberfs_types::{AdminOp, FileId, Placement, Reply, VolumeId};
 use rustix::io::Errno;
 
 use crate::cluster::Cluster;
 use crate::show::safe;
+
+/// A map that takes longer for a read is not relied on.
+const MAP_TIMEOUT: Duration = Duration::from_millis(400);
+const POLL: Duration = Duration::from_millis(2);
 
 /// The volume that holds `path`, which has no symbolic links and need not exist.
 pub fn volume_of(path: &Path) -> Result<Placement> {
@@ -39,12 +46,12 @@ fn expect_listed(cluster: Result<Cluster>, path: &Path, located: &Placement) -> 
     Ok(())
 }
 
-/// As [`volume_of`], for any user, and while the volume is down. A node that follows the map is then
-/// believed. So it is at any time unless the caller `may_wait` for the volume.
-pub fn volume_by_node(path: &Path, may_wait: bool) -> Result<Placement> {
+/// As [`volume_of`], for any user, and while the volume is down. A node that reaches the map is then
+/// believed, and its answer is a hint. So it is at any time unless the caller `may_wait` for the volume.
+pub fn volume_by_node(path: &Path, may_wait: bool) -> Result<Located> {
     let located = admin::locate(path)?;
     if is_top(path, &located)? {
-        return Ok(located);
+        return Ok(Located { location: (&located).into(), hint: false });
     }
     // Every lookup fails in a directory that is covered by a volume of which the node has not heard.
     let fails = |dir: &Path| {
@@ -53,26 +60,44 @@ pub fn volume_by_node(path: &Path, may_wait: bool) -> Result<Placement> {
     };
     let status = crate::status::ask(path)?;
     let top = status.mount.join(located.path.trim_start_matches('/'));
-    let doubt = if status.map_down {
-        fails(path).then_some("neither it nor the map answers")
-    } else if !may_wait || !fails(path) {
-        None
+    let doubt = |why| {
+        let (path, above) = (safe(path), &located.path);
+        format!("cannot tell whether {path} is in the volume {above}, or in a newer one: {why}")
+    };
+    let hint = if may_wait && !fails(path) {
+        false
+    } else if status.map_down || !reaches_map(path) {
+        ensure!(!may_wait && !fails(path), doubt("neither it nor the map answers"));
+        false
+    } else if !may_wait {
+        true
     } else if fails(&top) {
         // Only the map can tell, and not every user may read it.
-        if let cluster @ Ok(_) = Cluster::for_reading(path) {
-            expect_listed(cluster, path, &located)?;
-        }
-        None
+        let cluster = Cluster::for_reading(path).ok();
+        cluster.map(|it| expect_listed(Ok(it), path, &located)).transpose()?.is_none()
     } else {
         // The path is tried again, since an outage may have ended meanwhile.
-        fails(path).then_some("it is closed for a volume of which this node has not heard")
+        ensure!(!fails(path), doubt("it is closed for a volume of which this node has not heard"));
+        false
     };
-    if let Some(doubt) = doubt {
-        let (path, above) = (safe(path), located.path);
-        bail!("cannot tell whether {path} is in the volume {above}, or in a newer one: {doubt}");
-    }
     // The lookups may have waited for a new primary.
-    Ok(admin::locate(path)?)
+    Ok(Located { location: (&admin::locate(path)?).into(), hint })
+}
+
+/// Whether the node reaches the map now. By itself it takes seconds to notice that it does not.
+fn reaches_map(path: &Path) -> bool {
+    let reads = || match admin::ask(path, &Request::ProbeMap) {
+        Ok(Response::MapReads(count)) => Some(count),
+        _ => None,
+    };
+    let (began, Some(before)) = (Instant::now(), reads()) else { return false };
+    while began.elapsed() < MAP_TIMEOUT {
+        thread::sleep(POLL);
+        if reads() > Some(before) {
+            return true;
+        }
+    }
+    false
 }
 
 /// Whether `path` names the volume's top directory.

@@ -29,7 +29,8 @@ use crate::{links, list, node_id, print, show, status};
 pub struct Locate {
     /// A path inside a mount. It need not exist
     path: PathBuf,
-    /// Follow no symbolic link inside the mount, as the HTTP endpoint does. This never waits for a volume
+    /// Follow no symbolic link inside the mount, as the HTTP endpoint does. This waits for a volume only if
+    /// the node cannot reach the map
     #[arg(long)]
     no_follow: bool,
     /// Print JSON
@@ -131,9 +132,8 @@ pub fn create_missing(paths: &[PathBuf], quiet: bool) -> Result<()> {
 
 pub fn locate(Locate { path, no_follow, json }: &Locate) -> Result<()> {
     let path = if *no_follow { path.clone() } else { links::follow(path)? };
-    let placement = volume_by_node(&path, !no_follow)?;
-    let shown = Location::from(&placement);
-    print(&if *json { serde_json::to_string(&shown)? } else { table(&[shown]) });
+    let found = volume_by_node(&path, !no_follow)?;
+    print(&if *json { serde_json::to_string(&found)? } else { table(&[found.location]) });
     Ok(())
 }
 

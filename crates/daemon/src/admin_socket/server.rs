@@ -152,9 +152,12 @@ impl Client {
         handle: impl FnOnce(Request) -> Progress,
     ) -> Option<Progress> {
         match serde_json::from_slice(&self.request) {
-            Ok(request @ (Request::Status | Request::Activity | Request::Locate(_))) => {
-                Some(handle(request))
-            }
+            Ok(
+                request @ (Request::Status
+                | Request::Activity
+                | Request::Locate(_)
+                | Request::ProbeMap),
+            ) => Some(handle(request)),
             Ok(request) => self.is_trusted.then(|| {
                 if let Ok(client) = socket_peercred(&self.stream) {
                     audit.note(client, &request);

@@ -72,6 +72,7 @@ impl Coordinator {
                 let call = move |shard: &mut Shard| shard.administer_volume(file, op, reply);
                 return mailboxes.tell(ShardId::of(file.volume), call);
             }
+            Request::ProbeMap => Ok(Response::MapReads(self.map.probe())),
             Request::Status => Ok(Response::Status(self.status().into())),
             Request::AcceptLoss(volume, best) => {
                 let accept = move |shard: &mut Shard| shard.engine().accept_loss(volume, best);
