@@ -479,6 +479,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [A key with a byte order mark was called the wrong key](bugs/key-with-a-byte-order-mark.md)
 - [A command exited with 0 over a lost report, or died for want of a reader](bugs/lost-output.md)
 - [B4. Losing every copy of a volume fired no critical alert](bugs/b4-no-page-for-a-lost-volume.md)
+- [PB5, PB6. A restore failed on NFS, and in an ordinary user's read-only directory](bugs/pb5-restore-into-awkward-targets.md)
 - [RT8. A restore of part of a lost home lets every user read it](bugs/rt8-restore-opens-a-home.md)
 - [OP2. A failed restore deleted others' files](bugs/op2-failed-restore-deletes-others-files.md)
 - [OP8. A stalled restore deleted the file that a second one had finished](bugs/op8-stalled-restore-deletes-a-finished-file.md)
