@@ -32,3 +32,4 @@ Three things are not prevented: a drill that runs an earlier release, one that i
 ## Test
 
 `a_drill_changes_no_backup_unless_it_takes_the_repository_over`, and the tests in `io/backup/src/owner`. The tests that rebuild a cluster now give `--take-over`.
+The fix has been read independently, but not attacked on real clusters.

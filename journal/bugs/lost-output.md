@@ -21,3 +21,4 @@ Restoring the default for `SIGPIPE` would have ended a restore half way, just as
 ## Test
 
 The three tests of `operating::output`.
+An independent test of the fix tried a full disk and closed pipes on nine commands, and found no fault.

@@ -30,3 +30,4 @@ A mistyped year in the past cannot be noticed, unless no backup is that old. The
 ## Test
 
 `a_local_time_that_comes_twice_or_never_is_refused`, `text_that_is_unlikely_to_mean_what_it_says_is_refused`, `a_local_time_is_sent_as_the_moment_that_it_is_here` and `a_mistyped_time_does_not_restore_the_newest_backup`.
+An independent test of the fix tried 16 more times, and found no fault.

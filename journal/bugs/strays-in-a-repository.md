@@ -24,3 +24,4 @@ The S3 client refuses a whole page of a listing if a key has a control character
 ## Test
 
 `other_programs_files_change_no_answer_and_are_left_alone`, `only_the_names_that_we_write_are_objects` and `a_listing_has_no_markers_of_folders_nor_other_programs_files`.
+An independent test of the fix tried strays in every directory, among them FIFOs, dangling links and names with newlines, and found no fault.
