@@ -121,9 +121,21 @@ fn a_bad_frame_closes_that_connection_and_nothing_else() {
     };
     assert_closes(&cluster, &greeted(99, &[]), "protocol version 99");
     assert_closes(&cluster, &greeted(1, &[]), "protocol version 1");
-    assert_closes(&cluster, &greeted(2, &[0xff; 8]), "over the limit");
-    assert_closes(&cluster, &greeted(2, &[1, 0, 0, 0, 9, 9, 9, 9, 0]), "fails its checksum");
-    assert_closes(&cluster, &greeted(2, &[0; 8]), "does not hold one message");
+    assert_closes(
+        &cluster,
+        &greeted(emberfs_types::Version::NEWEST.0, &[0xff; 8]),
+        "over the limit",
+    );
+    assert_closes(
+        &cluster,
+        &greeted(emberfs_types::Version::NEWEST.0, &[1, 0, 0, 0, 9, 9, 9, 9, 0]),
+        "fails its checksum",
+    );
+    assert_closes(
+        &cluster,
+        &greeted(emberfs_types::Version::NEWEST.0, &[0; 8]),
+        "does not hold one message",
+    );
 
     // Only the link to node 2 can commit this.
     deliver(&cluster.mount(1).join("inbox"), b"hello").unwrap();
