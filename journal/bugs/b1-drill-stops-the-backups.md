@@ -25,6 +25,8 @@ A repository has one owner, in the object `owner`. The first backup stores it by
 
 A repository without the object, or with a damaged one, belongs to the cluster of its newest backup. So those of earlier releases go on without any step.
 
+A node that has had backups, and finds another owner, is degraded at once. It looks every 15 minutes, and after any backup that fails. One that has restarted since cannot tell itself from a drill's, and waits three intervals.
+
 A restore in place still leaves its record in the repository. The real disaster needs that before the takeover, and it affects only the restored cluster's own later backups.
 
 Three things are not prevented: a drill that runs an earlier release, one that is a clone of the live cluster, with its id, and a `prune` on a machine without a node. The runbook says to use credentials that can only read.

@@ -94,7 +94,7 @@ pub struct VolumeBackup {
     pub time: Option<DateTime<Utc>>,
     /// How long ago that was.
     pub age_seconds: Option<u64>,
-    /// Whether the schedule should have made a newer one long ago.
+    /// Whether the schedule should have made a newer one long ago, or has lost its repository to another cluster.
     pub overdue: bool,
     /// Why this node's last attempt to list or schedule one failed, if it did.
     pub error: Option<String>,

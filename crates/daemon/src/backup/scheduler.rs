@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use emberfs_admin as admin;
-use emberfs_backup::Repository;
+use emberfs_backup::{Error, Repository};
 use emberfs_replication::{RoleName, VolumeStatus};
 use emberfs_types::VolumeId;
 
@@ -79,9 +79,12 @@ impl Scheduler<'_> {
             };
             let open = || {
                 let repository = Repository::open(&self.settings.access()?)?;
-                repository.check_name(&cluster, self.context.config.cluster_id).map(|()| repository)
+                repository.check_name(&cluster, self.context.config.cluster_id)?;
+                repository.check_owner(&cluster).map(|()| repository)
             };
-            let latest = match repository.get_or_insert_with(open) {
+            let repository = repository.get_or_insert_with(open);
+            self.context.state.note_shut_out(volume, matches!(repository, Err(Error::OtherOwner)));
+            let latest = match repository {
                 Ok(repository) => repository
                     .latest(&placement.path, &cluster, volume)
                     .map_err(|it| it.to_string()),
@@ -161,6 +164,10 @@ impl Schedule {
         let retry_after = interval.min(RETRY_AFTER);
         let Some((order, given)) = self.order else { return };
         let report = context.state.report(order).map(|it| (it.node, it.stage));
+        if matches!(report, Some((_, Stage::Failed(_)))) {
+            // A listing shows whether another cluster has taken the repository over.
+            self.list_at = Instant::now();
+        }
         let is_shown = !self.is_stand_in || matches!(report, Some((_, Stage::Failed(_))));
         let error = match report {
             Some((_, Stage::Running(_))) => return,

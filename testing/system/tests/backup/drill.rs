@@ -6,7 +6,7 @@ use std::process::Command;
 use emberfs_harness::wait_for;
 use emberfs_system::EMBERFS;
 
-use crate::{Repo, builder, expect_failure, healthy, text};
+use crate::{Repo, builder, expect_failure, healthy, number, text};
 
 const REFUSAL: &str = "belongs to another cluster";
 
@@ -44,4 +44,21 @@ fn a_drill_changes_no_backup_unless_it_takes_the_repository_over() {
     assert_ne!(text(&taken[0]["cluster"]), text(&newest["cluster"]));
     repo.fails(&[&"run", &live.mount(1)], REFUSAL);
     repo.ok(&[&"run", &"--take-over", &live.mount(1)]);
+}
+
+#[test]
+fn a_cluster_is_degraded_as_soon_as_its_schedule_finds_the_repository_taken_over() {
+    let (mut live, drill, repo) = (healthy(builder()), healthy(builder()), Repo::in_directory());
+    repo.configure(&mut live, "interval_s = 1");
+    let backups =
+        || live.nodes().map(|it| live.status(it).unwrap()["backup"]["volumes"][0].clone());
+    wait_for("a backup", || backups().all(|it| !it["time"].is_null()).then_some(())).unwrap();
+    let config = drill.node_dir(1).join("config.toml");
+    repo.ok(&[&"prune", &"--take-over", &"--keep-last=9", &"--config", &config]);
+
+    let overdue = wait_for("the news", || backups().find(|it| it["overdue"] == true)).unwrap();
+    // Otherwise no backup is overdue before it is a minute old.
+    assert!(number(&overdue["age_seconds"]) < 60 && text(&overdue["error"]).contains(REFUSAL));
+    repo.ok(&[&"run", &"--take-over", &live.mount(1)]);
+    live.wait_until_healthy().unwrap();
 }
