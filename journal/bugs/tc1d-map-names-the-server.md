@@ -42,11 +42,12 @@ The guard now follows the listing before anything is written back. Case XC5 show
 ## Cost
 
 One write to the map for each node at `finalize`, and one for each new server or disk. Its copies and its calls wait while etcd refuses that write, or while their primary is cut off from etcd.
-Two servers that a service manager keeps restarting, and that cannot reach each other, stop each other in turn until one is turned off.
+At first the unit restarted a displaced server, which then took the node back, so that the two stopped each other in turn (AS2). Such a server now exits with 71, and the unit leaves it off. A reboot still takes the node back once.
 
 ## What remains
 
-Nothing is named before `finalize`, since a node may be rolled back until then. A clone of a whole machine, block for block and with the same `/etc/machine-id`, has the same id. Both have only the defences of TC1 (TC1g).
+At first nothing was named before `finalize`, and a clone of a whole machine, block for block, had the same id (TC1g). The first went with version 3. For the second, the id now also covers the firmware's UUID, which a hypervisor draws anew for a clone.
+That changes every server's id once, at its first reboot after the upgrade, which costs one write to the map. A clone that keeps the UUID too has only the defences of TC1. The stale reads above are now listed as TC1h.
 
 ## Test
 

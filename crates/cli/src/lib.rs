@@ -281,7 +281,12 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Init(arguments) => setup::init(arguments)?,
         Command::Enroll(arguments) => setup::enroll(arguments)?,
         Command::Keys(command) => keys::run(command)?,
-        Command::Node(node) => node.run()?,
+        Command::Node(node) => {
+            let outcome = node.run().map(|()| ExitCode::SUCCESS);
+            let error = outcome.as_ref().err().and_then(|it| it.downcast_ref());
+            let code = error.and_then(emberfs_daemon::Error::final_exit_code);
+            return Ok(exit_code_or(code.unwrap_or(1), outcome));
+        }
         Command::Rebalance(rebalance) => rebalance.run()?,
         Command::Migrate(command) => command.run()?,
         Command::LeaseTerm(command) => command.run()?,

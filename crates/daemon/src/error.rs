@@ -152,6 +152,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// The exit code of a node that must not be restarted, since it would stop the server that has replaced it.
+    pub fn final_exit_code(&self) -> Option<u8> {
+        matches!(self, Self::Superseded | Self::Replaced(_)).then_some(Exit::Superseded as u8)
+    }
+
     /// Whether a directory lies where its disk's absence would leave it.
     pub const fn is_missing_disk(&self) -> bool {
         matches!(self, Self::DiskMissing { .. } | Self::DiskInDoubt { .. })

@@ -4,10 +4,10 @@
 
 use std::hash::{Hash, Hasher};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
-use std::{fs, thread};
+use std::{fs, io, thread};
 
 use emberfs_admin::Config;
 use emberfs_journal::Recovery;
@@ -22,6 +22,12 @@ use crate::{Error, dirs};
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// A file in the runtime directory, which keeps the server's id the same through a restart of the daemon.
 const SERVER_ID: &str = "server-id";
+/// The installation's id, which a clone of the disks shares, and those that a PC's or a board's firmware gives.
+const MACHINE_IDS: [&str; 3] = [
+    "etc/machine-id",
+    "sys/class/dmi/id/product_uuid",
+    "sys/firmware/devicetree/base/serial-number",
+];
 
 /// Where the node keeps the cluster's members.
 pub fn members_file(config: &Config) -> PathBuf {
@@ -44,21 +50,25 @@ pub fn expect_none(config: &Config, tls: Option<Tls>) -> Result<(), Error> {
     found.recv_timeout(TIMEOUT).map_or(Ok(()), |address| Err(Error::Replaced(address)))
 }
 
-/// An id that a reboot keeps, and that a copy of the node's files does not take along. Another id costs
+/// An id that a reboot keeps, and that neither a copy of the node's files nor a clone of its disks takes along. Another id costs
 /// only a write to the map.
 pub fn server_id(config: &Config) -> Result<ServerId, Error> {
     let path = config.runtime_dir().join(SERVER_ID);
     if let Some(kept) = fs::read_to_string(&path).ok().and_then(|it| it.parse().ok()) {
         return Ok(ServerId(kept));
     }
-    let dir = fs::metadata(&config.data_dir).map_err(Error::file(&config.data_dir))?;
-    let mut hasher = SipHasher13::new();
-    (fs::read("/etc/machine-id").ok(), dir.ino(), dir.created().ok()).hash(&mut hasher);
-    let id = ServerId::from_hash(hasher.finish());
+    let id = derive_id("/".as_ref(), &config.data_dir).map_err(Error::file(&config.data_dir))?;
     if let Err(error) = dirs::replace_file(&path, &id.to_string()) {
         warn!("cannot write {}: {error}", path.display());
     }
     Ok(id)
+}
+
+fn derive_id(root: &Path, data_dir: &Path) -> io::Result<ServerId> {
+    let (dir, mut hasher) = (fs::metadata(data_dir)?, SipHasher13::new());
+    let machine = MACHINE_IDS.map(|file| fs::read(root.join(file)).ok());
+    (machine, dir.ino(), dir.created().ok()).hash(&mut hasher);
+    Ok(ServerId::from_hash(hasher.finish()))
 }
 
 /// `None` for a daemon without its copies, or if the map is a directory, which no second server can use.
@@ -79,4 +89,17 @@ pub fn tenancy(
     };
     matches!(config.map, Location::Etcd(_))
         .then(|| Tenancy::new(server, has_caught_up).unless_revoked(revokes))
+}
+
+/// TC1g.
+#[test]
+fn a_clone_of_a_servers_disks_on_another_machine_is_another_server() {
+    let root = tempfile::tempdir().unwrap();
+    let firmware = root.path().join("sys/class/dmi/id");
+    fs::create_dir_all(&firmware).unwrap();
+    let [first, clone, rebooted] = ["first", "second", "first"].map(|uuid| {
+        fs::write(firmware.join("product_uuid"), uuid).unwrap();
+        derive_id(root.path(), root.path()).unwrap()
+    });
+    assert!(first != clone && first == rebooted);
 }

@@ -10,15 +10,19 @@ resumed:   as `hidden`, but the old server was only paused, and reaches only nod
 Right: `enroll` refuses, or the old server does not start. Otherwise each can complete a quorum in a partition.
 One that is hidden or resumes loses no confirmed message, with the network split between {1, old 2} and {new 2, 3, etcd}.
 After a hidden one's start, only one of the two goes on running. One that resumes does not stop the new one.
+A server that stops for this reason exits with a code on which the unit does not restart it (AS2).
 """
 
 import os
 import signal
 import time
+from pathlib import Path
 
 import rig
 from fleet import Fleet, send
 from rig import VARIANT, WORK, must, run, until
+
+UNIT = Path(__file__).parents[3] / "packaging/systemd/emberfs.service"
 
 
 def deliver(mount, confirmed):
@@ -31,6 +35,11 @@ def deliver(mount, confirmed):
         except OSError:
             pass
         time.sleep(0.1)
+
+
+def stays_off(f, n):
+    final = f"\nRestartPreventExitStatus={f.process[n].poll()}\n"
+    return "another server runs this node" in f.log(n) and final in UNIT.read_text()
 
 
 def split(f):
@@ -56,7 +65,7 @@ def boot_hidden(f):
         f.deafen(1, 3), f.mute(1, 3)
         until("the old server to complete a quorum", lambda: rig.serves(f"{f.mount(1)}/v"))
     is_kept, said = split(f)
-    is_alone &= "another server runs this node" in f.log(2) + f.log(4)
+    is_alone &= any(stays_off(f, n) for n in (2, 4))
     return is_kept and is_alone, said
 
 
@@ -94,7 +103,7 @@ def case():
         return split(f)
     f.start(2)
     until("the old server", lambda: f.is_mounted(2) and f.daemon(2) or not f.is_up(2))
-    return "another server runs this node" in f.log(2), f"the old server runs: {f.is_up(2)}"
+    return stays_off(f, 2), f"the old server's exit code is {f.process[2].poll()}"
 
 
 rig.main(case, "etcd etcdctl nft")
