@@ -21,11 +21,17 @@ The independent test of this fix moved three journals along, and raised `journal
 The failed opening had begun a new run, which was never recorded. A second file now notes, before the opening, that the journal at the new place is the node's own, and after a lack of room it notes the new run.
 We first overwrote the record itself, but then a journal that was *copied* could not be used at its old place after the failure. A start that drops marks now warns. Case XC4 and `failed_starts_disown_no_journal…` show it.
 
+## So did a start that crashed (XC4r)
+
+Only an opening that *returned* with a lack of room noted its new run. One that crashed after it had written the anchors left a run that nothing knew, and a move then cost the marks.
+No order of the two writes helps while the journal draws the run's number itself. So the daemon now draws it, and writes it down before the opening. That replaces the second file, and needs no special case for a lack of room.
+The file keeps the journal's present number too, since the opening may crash before it has begun its run. A list of all numbers would have grown in a crash loop.
+
 ## Cost
 
 If the setting is changed and changed back on two nodes at once, their volumes need `accept-loss`, although it may lose nothing.
 A `data_dir` that is changed and changed back is an old disk, and on two nodes that is U5. A change under release 0.4 is noticed only once this release has run with the new setting.
-A journal that is moved loses its marks all the same if release 0.4 has run on it since this one, or if its last start crashed amid the opening. Each start flushes one more small file.
+Each start flushes two more small files.
 
 ## Test
 

@@ -254,12 +254,14 @@ fn open(
 }
 
 fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recovery), Error> {
+    let run_number = RandomState::new().hash_one(now()) as u32;
     let options = emberfs_journal::Options {
         size: config.journal_bytes() as u64,
         method: config.journal_flush,
         polls: config.polling == Polling::Always,
         faults: config.faults,
-        last_run: journal_place::missed_run(config),
+        last_run: journal_place::begin_opening(config, run_number),
+        run_number: Some(run_number),
     };
     let attempt = || FileJournal::open(&config.journal_dir(), options);
     let lacks_room = |opened: &Result<_, _>| match opened {
@@ -271,9 +273,6 @@ fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recove
     if lacks_room(&opened) {
         emberfs_rocks::release_room(&config.store_dir());
         opened = attempt();
-    }
-    if lacks_room(&opened) && options.last_run.is_none() {
-        journal_place::note_failed_run(config);
     }
     let (journal, mut recovery) = opened.map_err(|error| Error::Log("journal", error))?;
     dirs::make_private(&config.journal_dir(), "data_dir")?;

@@ -91,7 +91,6 @@ pub fn tenancy(
         .then(|| Tenancy::new(server, has_caught_up).unless_revoked(revokes))
 }
 
-/// TC1g.
 #[test]
 fn a_clone_of_a_servers_disks_on_another_machine_is_another_server() {
     let root = tempfile::tempdir().unwrap();

@@ -64,6 +64,8 @@ pub struct Options {
     /// The [run](FileJournal::run) of the node's last journal, if that was in another directory. Any other
     /// journal is out of date, so its copies keep their records, but lose their marks (R17).
     pub last_run: Option<u64>,
+    /// A fresh random number for the new run. By it the caller can recognize the journal after a crash amid the opening.
+    pub run_number: Option<u32>,
 }
 
 impl Options {
@@ -79,6 +81,7 @@ impl Default for Options {
             polls: false,
             faults: false,
             last_run: None,
+            run_number: None,
         }
     }
 }
@@ -103,7 +106,7 @@ impl FileJournal {
     }
 
     /// The last [run](Self::run) of the journal in `dir`, if there is one that can be read. Begins no new run.
-    pub fn last_run(dir: &Path) -> Option<u64> {
+    pub fn last_run(dir: &Path) -> Option<crate::Run> {
         let _lock = lock(File::open(dir).ok()?).ok()?;
         crate::log::last_run(&map_if_whole(&Self::path(dir))?)
     }
@@ -119,7 +122,7 @@ impl FileJournal {
         let (mut log, mut recovery) = match read_write().open(dir.join(JOURNAL)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 disown_kept_journals(dir)?;
-                rewrite(dir, size, options.method, Recovery::default())?
+                rewrite(dir, size, options, Recovery::default())?
             }
             Err(error) => return Err(error.into()),
             Ok(file) => match file.metadata()?.len() {
@@ -127,18 +130,18 @@ impl FileJournal {
                     unlink_kept_names_of(dir, &file)?;
                     let medium = Mapping::of(file, options.method)?;
                     if medium.is_unreadable(0..len) {
-                        rewrite(dir, size, options.method, read_around_errors(dir, medium)?)?
+                        rewrite(dir, size, options, read_around_errors(dir, medium)?)?
                     } else {
-                        match Log::open(medium, rand::random()) {
+                        match Log::open_as(medium, rand::random(), options.run_number) {
                             Ok(opened) if len == size => opened,
                             Ok((old, recovery)) if !recovery.copies.is_empty() => {
-                                let mut resized = rewrite(dir, size, options.method, recovery)?;
+                                let mut resized = rewrite(dir, size, options, recovery)?;
                                 resized.0.succeed(&old);
                                 resized
                             }
                             Ok((_, recovery)) | Err(OpenError::Damaged(recovery)) => {
                                 disown_kept_journals(dir)?;
-                                rewrite(dir, size, options.method, recovery)?
+                                rewrite(dir, size, options, recovery)?
                             }
                             Err(error) => return Err(error),
                         }
@@ -147,14 +150,14 @@ impl FileJournal {
                 _ => {
                     disown_kept_journals(dir)?;
                     let lost = Recovery { damage: Some(Damaged::Whole), ..Recovery::default() };
-                    rewrite(dir, size, options.method, lost)?
+                    rewrite(dir, size, options, lost)?
                 }
             },
         };
         if options.last_run.is_some_and(|run| log.previous_run().is_none_or(|it| it.0 != run)) {
             disown_kept_journals(dir)?;
             if drop_marks(&mut recovery) {
-                (log, recovery) = rewrite(dir, size, options.method, recovery)?;
+                (log, recovery) = rewrite(dir, size, options, recovery)?;
             }
         }
         lock.sync_all()?;
@@ -167,7 +170,7 @@ impl FileJournal {
             read.push(path);
         }
         if has_restored {
-            (log, recovery) = rewrite(dir, size, options.method, recovery)?;
+            (log, recovery) = rewrite(dir, size, options, recovery)?;
             lock.sync_all()?;
         }
         // What was not given back may be nowhere else, as after an accepted loss.
@@ -331,10 +334,10 @@ fn restore_copies(
 fn rewrite(
     dir: &Path,
     size: u64,
-    method: FlushMethod,
+    options: Options,
     recovery: Recovery,
 ) -> Result<(Log<Mapping>, Recovery), OpenError> {
-    let attempt = |size| replace(dir, size, method, &recovery);
+    let attempt = |size| replace(dir, size, options, &recovery);
     let log = match attempt(size) {
         Err(OpenError::Io(error))
             if error.kind() == io::ErrorKind::StorageFull && recovery.damage.is_some() =>
@@ -356,12 +359,12 @@ fn rewrite(
 fn replace(
     dir: &Path,
     size: u64,
-    method: FlushMethod,
+    options: Options,
     recovery: &Recovery,
 ) -> Result<Log<Mapping>, OpenError> {
     let draft = dir.join(DRAFT);
     let file = read_write().create(true).truncate(true).open(&draft)?;
-    let made = fill_draft(file, size, method, recovery);
+    let made = fill_draft(file, size, options, recovery);
     if made.is_ok() { fs::rename(draft, dir.join(JOURNAL)) } else { fs::remove_file(draft) }?;
     made
 }
@@ -369,15 +372,15 @@ fn replace(
 fn fill_draft(
     file: File,
     size: u64,
-    method: FlushMethod,
+    options: Options,
     recovery: &Recovery,
 ) -> Result<Log<Mapping>, OpenError> {
     rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, size).map_err(io::Error::from)?;
-    let mut medium = Mapping::of(file, method)?;
+    let mut medium = Mapping::of(file, options.method)?;
     // Every block is written once now, so that no flush has to change the file's metadata.
-    if method == FlushMethod::Msync {
+    if options.method == FlushMethod::Msync {
         (0..size).step_by(PAGE as usize).for_each(|page| medium.write(page, &[0]));
     }
     medium.flush(0..size)?;
-    Log::create(medium, rand::random(), recovery)
+    Log::create_as(medium, rand::random(), options.run_number, recovery)
 }

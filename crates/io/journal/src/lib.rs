@@ -27,7 +27,7 @@ mod sim;
 pub use faults::{RecordPlace, damage_records, lose_unflushed, record_places};
 pub use file::{FlushMethod, Options};
 pub use format::PAGE;
-pub use log::{Flush, Log};
+pub use log::{Flush, Log, Run};
 pub use medium::Medium;
 pub use recover::{Damaged, OpenError, Recovery, read_journal};
 pub use recovery_table::MappedRecoveryTable;

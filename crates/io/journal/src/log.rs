@@ -50,6 +50,15 @@ impl Flush {
     }
 }
 
+/// One opening of a journal.
+#[derive(Clone, Copy, Debug)]
+pub struct Run {
+    /// See [`FileJournal::run`](crate::FileJournal::run).
+    pub id: u64,
+    /// See [`Options::run_number`](crate::Options::run_number).
+    pub number: u32,
+}
+
 /// The sizes that follow from a ring's capacity.
 #[derive(Clone, Copy, Debug)]
 struct Geometry {
@@ -138,7 +147,16 @@ impl<M: Medium> Log<M> {
     /// A journal with damaged entries is left untouched, and gives [`OpenError::Damaged`]. The
     /// caller then replaces it atomically with one made by [`Self::create`], so that a crash cannot
     /// erase the evidence of the damage.
-    pub fn open(mut medium: M, seed: u64) -> Result<(Self, Recovery), OpenError> {
+    pub fn open(medium: M, seed: u64) -> Result<(Self, Recovery), OpenError> {
+        Self::open_as(medium, seed, None)
+    }
+
+    /// As [`Self::open`], for a run whose random number the caller may have drawn.
+    pub(crate) fn open_as(
+        mut medium: M,
+        seed: u64,
+        number: Option<u32>,
+    ) -> Result<(Self, Recovery), OpenError> {
         let size = medium.size();
         if size < SIZE_MIN {
             return Err(OpenError::TooSmall(size));
@@ -164,7 +182,7 @@ impl<M: Medium> Log<M> {
 
         let previous_run = fresh.is_none().then(|| (run_id(salt, &anchor), end.address));
         // Both anchors name this run, so that losing either cannot bring an earlier run back.
-        anchor.run = (format::checksum(seed, &[anchor.as_bytes()]) as u32).into();
+        anchor.run = number.unwrap_or(format::checksum(seed, &[anchor.as_bytes()]) as u32).into();
         anchor.resumed = end.address.into();
         for _ in 0..2 {
             let page = anchor.write_next(&mut ring);
@@ -200,8 +218,18 @@ impl<M: Medium> Log<M> {
 
     /// Makes a journal on a blank medium that durably holds all of `recovery`.
     pub fn create(medium: M, seed: u64, recovery: &Recovery) -> Result<Self, OpenError> {
+        Self::create_as(medium, seed, None, recovery)
+    }
+
+    /// As [`Self::create`], with the number of [`Self::open_as`].
+    pub(crate) fn create_as(
+        medium: M,
+        seed: u64,
+        number: Option<u32>,
+        recovery: &Recovery,
+    ) -> Result<Self, OpenError> {
         let size = medium.size();
-        let (mut log, _) = Self::open(medium, seed)?;
+        let (mut log, _) = Self::open_as(medium, seed, number)?;
         // The entries may have come from a journal that had used its reserve.
         let geometry = log.geometry;
         log.geometry.reserve = geometry.copy_reserve;
@@ -428,9 +456,9 @@ impl<M: Medium> Log<M> {
     }
 }
 
-pub(crate) fn last_run(medium: &impl Medium) -> Option<u64> {
+pub(crate) fn last_run(medium: &impl Medium) -> Option<Run> {
     let Start::Anchored { salt, anchor } = recover::find_start(medium).ok()? else { return None };
-    Some(run_id(salt, &anchor))
+    Some(Run { id: run_id(salt, &anchor), number: anchor.run.get() })
 }
 
 fn run_id(salt: u64, anchor: &Anchor) -> u64 {

@@ -22,7 +22,7 @@ fn on_each_medium(test: impl Fn(&Path, Options)) {
         ("/dev/shm", FlushMethod::Direct, false),
     ] {
         let options =
-            Options { size: Options::SIZE_MIN, method, polls, faults: true, last_run: None };
+            Options { size: Options::SIZE_MIN, method, polls, faults: true, ..Options::default() };
         test(tempfile::tempdir_in(parent).unwrap().path(), options);
     }
 }
