@@ -32,3 +32,5 @@ None.
 ## Test
 
 The cases RC3a to RC3d, and `no_flipped_bit_changes_a_value`. Case RC3e is an expected failure.
+
+A watermark without a checksum was at first still believed (RC3e). Release 0.5 always writes one, so such a file is now ignored, and only proves less.
