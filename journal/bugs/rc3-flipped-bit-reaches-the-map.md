@@ -19,7 +19,8 @@ Otherwise the first listing replaces it. So it takes a flipped bit and a restore
 
 ## What remains
 
-A watermark without a checksum is still believed (RC3e). One whose revision has risen is byte for byte what a real restore leaves, so a node that ignored it would miss such restores. A false alarm only makes volumes wait for `confirm-map`.
+A watermark without a checksum was at first still believed (RC3e). One whose revision has risen is byte for byte what a real restore leaves, so a node that ignored it would miss such restores. A false alarm only makes volumes wait for `confirm-map`.
+Release 0.5 always writes a checksum, and `migrate` adds one to an older file. So a watermark without one is now ignored. A bit that flips before the migration is still believed.
 The node's first listing under this release replaces the file.
 
 Old removals are believed too. By reading, a changed one matches no volume in use, since the number, the path and the nonce must all agree. The exception is an order for a volume that the map lacked, which may name only a number.
@@ -31,6 +32,4 @@ None.
 
 ## Test
 
-The cases RC3a to RC3d, and `no_flipped_bit_changes_a_value`. Case RC3e is an expected failure.
-
-A watermark without a checksum was at first still believed (RC3e). Release 0.5 always writes one, so such a file is now ignored, and only proves less.
+The cases RC3a to RC3e, and `no_flipped_bit_changes_a_value`.

@@ -54,6 +54,10 @@ impl MigratingDirs {
 pub fn raise_version(config: &Config) -> Result<bool, Error> {
     identity::expect_id(config)?;
     let _claims = [dirs::claim_runtime(config)?, dirs::lock_data(config)?];
+    if matches!(identity::stored_version(config), Err(Error::Retired { .. })) {
+        emberfs_map::KnownEntries::migrate_watermark(&crate::twin::members_file(config))
+            .map_err(Error::file(&config.data_dir))?;
+    }
     identity::raise_retired(config)
 }
 

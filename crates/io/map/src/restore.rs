@@ -44,7 +44,16 @@ pub(crate) struct Gaps {
     removals: BTreeMap<VolumeId, Removal>,
 }
 
+const WATERMARK_FILE: &str = "map-watermark.json";
+
 impl KnownEntries {
+    /// For a migration: gives a checksum to the watermark beside the members' `file`, so that it is believed.
+    pub fn migrate_watermark(file: &Path) -> io::Result<()> {
+        let file = file.with_file_name(WATERMARK_FILE);
+        let watermark = read::<Option<crate::Watermark>>(&file).unwrap_or_default();
+        watermark.map_or(Ok(()), |it| write(&file, &it))
+    }
+
     /// Starts from the entries in the node's journal, and from the members that `file` holds. The
     /// removals and the watermark are kept beside that file.
     pub fn open(held: impl IntoIterator<Item = Placement>, file: PathBuf) -> Self {
@@ -60,7 +69,7 @@ impl KnownEntries {
             placements: Mutex::new(held.into_iter().map(|it| (it.volume, it)).collect()),
             members: Mutex::new(members.into_iter().map(|it| (it.node, it)).collect()),
             removals: Removals::open(file.with_file_name("removed.jsonl")),
-            watermark_file: Some(file.with_file_name("map-watermark.json")),
+            watermark_file: Some(file.with_file_name(WATERMARK_FILE)),
             file: Some(KeptFile::new(file)),
             lacks_journal: false,
             tenancy: Mutex::default(),
@@ -209,4 +218,14 @@ pub(crate) fn read<T: Default + DeserializeOwned>(file: &Path) -> io::Result<T> 
 /// Replaces a file of JSON.
 pub(crate) fn write(file: &Path, contents: &impl Serialize) -> io::Result<()> {
     kept_file::replace(file, &checked_json::encode(contents))
+}
+
+#[test]
+fn a_migration_gives_a_checksum_to_the_watermark() {
+    let dir = tempfile::tempdir().unwrap();
+    let (file, text) = (dir.path().join(WATERMARK_FILE), r#"{"node":1,"era":0,"revision":9}"#);
+    fs::write(&file, text).unwrap();
+    KnownEntries::migrate_watermark(&dir.path().join("nodes.json")).unwrap();
+    let found = fs::read(file).unwrap();
+    assert!(checked_json::has_checksum(&found) && found.starts_with(text.as_bytes()));
 }
