@@ -135,7 +135,7 @@ def start_s3(site):
     ports += " filer.port filer.port.grpc"
     options = f"""-logtostderr server -dir={store} -ip=127.0.0.1 -ip.bind=0.0.0.0
         -master.telemetry=false -master.raftHashicorp -master.volumeSizeLimitMB=4096 -volume.max=32
-        -s3 -s3.config={store}/s3.json -s3.port.iceberg=0 -s3.port.lance=0""".split()
+        -s3 -s3.config={store}/s3.json -s3.port.iceberg=0""".split()
     options += [f"-{name}={S3_PORT + index}" for index, name in enumerate(ports.split())]
     site.spawn("s3", "weed", *options)
     create = ["curl", "-sf", "-X", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3"]

@@ -51,7 +51,7 @@ impl S3Server {
             .arg(tool("weed")?)
             .args(["-logtostderr", "server", "-dir=.", "-ip=127.0.0.1", "-master.telemetry=false"])
             .args(["-master.raftHashicorp", "-master.volumeSizeLimitMB=4096", "-volume.max=32"])
-            .args(["-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-s3.port.lance=0"])
+            .args(["-s3", "-s3.config=s3.json", "-s3.port.iceberg=0"])
             .args(["-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"])
             .args(port_options.map(|(name, port)| format!("-{name}={}", port.address().port())))
             .current_dir(&dir)
