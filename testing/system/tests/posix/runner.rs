@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
-use emberfs_harness::{Builder, Cluster};
+use emberfs_harness::Cluster;
 use emberfs_system::EMBERFS;
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
@@ -22,12 +22,9 @@ const MOUNTS: &str = "EMBERFS_TEST_MOUNTS";
 /// A scenario that takes this long has hung.
 const DEADLINE: Duration = Duration::from_mins(8);
 
-/// It ends with this process. Its path is short, as pjdfstest binds sockets below it.
-static SHARED: LazyLock<Cluster> = LazyLock::new(|| cluster().start_for_good().unwrap());
-
-fn cluster() -> Builder {
-    Cluster::builder(*EMBERFS).under("/var/tmp")
-}
+/// It ends with this process. Its path must be short, as pjdfstest binds sockets below it.
+static SHARED: LazyLock<Cluster> =
+    LazyLock::new(|| Cluster::builder(*EMBERFS).start_for_good().unwrap());
 
 /// The comparison moves directories from machine to machine. Its `..` could lag behind while anyone
 /// else on the mount is renaming, as `docs/semantics.md` says, so it has mounts of its own.
@@ -89,7 +86,7 @@ fn run_this_test_again(way: Way) {
     let mappings =
         ["program", "pjdfstest"].iter().any(|it| test.contains(it)).then_some("--mappings");
     let own = (needs_own_cluster(&test) || mappings.is_some())
-        .then(|| cluster().options(mappings).start().unwrap());
+        .then(|| Cluster::builder(*EMBERFS).options(mappings).start().unwrap());
     let cluster = own.as_ref().unwrap_or_else(|| &SHARED);
     let name = DIRS.fetch_add(1, Ordering::Relaxed).to_string();
     let mounts = [1, 2, 3].map(|node| cluster.mount(node).join(&name));
