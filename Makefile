@@ -1,6 +1,7 @@
 # make run       build, and start a cluster of three nodes in $(DIR)
 # make demo      deliver mail through Dovecot, kill the primary in the middle, and count the mail
 # make test      formatting, lints and every test, on the release programs
+# make check     the same on the quick profile, which is built sooner
 # make deb       the Debian packages emberfs and emberfs-lab, in target/debian
 # make planted   target/planted/emberfs, in which EMBERFS_PLANT=BUG switches a bug on
 # make next      target/next/debug, a stand-in for the next release, to test upgrades with
@@ -15,14 +16,22 @@ export PATH := $(CURDIR)/.tools/bin:$(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/b
 
 PROGRAMS := --locked -p emberfs -p emberfs-lab -p emberfs-preload
 ALL := --locked --workspace
+LINTED := $(ALL) --target-dir target/lint --config profile.dev.opt-level=0 --config 'env.ROCKSDB_LIB_DIR = "unused"'
 # Profile-guided optimization. scripts/train writes the profile.
 GUIDED := --config 'build.rustflags = ["-Cprofile-use=$(CURDIR)/packaging/emberfs.profdata", \
 	"-Cllvm-args=-disable-vp", "-Cllvm-args=-no-pgo-warn-mismatch"]'
 
+OVERLAP = $(MAKE) --jobs --keep-going --output-sync
+# The release build is a long chain of single compilers, so whatever runs beside it yields.
+BEHIND := nice
+BEFORE_CLUSTERS := lint last-release test-crates test-docs
+CLUSTER_TESTS := cargo nextest run $(ALL) -E 'package(emberfs-system)'
+
 # Cargo would take the jobs of `test` for its own limit.
 unexport MAKEFLAGS MFLAGS
 
-.PHONY: run demo rocksdb build build-tests test tools lint deb planted next last-release golden
+.PHONY: run demo compilers rocksdb tools build build-tests lint deb planted next last-release golden
+.PHONY: test check test-crates test-docs test-clusters
 
 run: build
 	target/release/emberfs dev --dir $(DIR)
@@ -31,33 +40,49 @@ demo: build
 	@scripts/install demo
 	target/release/emberfs demo
 
-rocksdb:
+compilers:
 	@scripts/install build
+
+rocksdb: compilers
 	@scripts/build-rocksdb
+
+tools: compilers
+	@scripts/install test
 
 build: rocksdb
 	cargo build --release $(ALL) $(GUIDED)
 
 build-tests: rocksdb
-	cargo test $(ALL) --no-run
-	$(MAKE) --assume-old=rocksdb next
+	$(BEHIND) cargo test $(ALL) --no-run
 
-# The release build leaves most cores idle, so the lints and the tests are compiled beside it.
-test: tools rocksdb
-	$(MAKE) --jobs=4 --output-sync --assume-old=tools --assume-old=rocksdb lint build build-tests last-release
-	cargo test $(ALL) --doc
-	EMBERFS_BUILD=$(CURDIR)/target/release cargo nextest run $(ALL)
+# The cluster tests need a quiet machine. All else overlaps, and a failure there does not hide theirs.
+test:
+	$(OVERLAP) build $(BEFORE_CLUSTERS); status=$$?; \
+	$(MAKE) test-clusters && exit $$status
 
-tools:
-	@scripts/install test
+check:
+	$(OVERLAP) $(BEFORE_CLUSTERS); status=$$?; \
+	scripts/quick && $(CLUSTER_TESTS) && exit $$status
 
-lint: tools rocksdb
+test-crates: tools build-tests
+	$(BEHIND) cargo nextest run $(ALL) -E 'not package(emberfs-system)'
+
+# `next` comes last, since it holds the lock that the tests of the crates need to start.
+test-docs: build-tests
+	$(BEHIND) cargo test $(ALL) --doc
+	$(BEHIND) $(MAKE) --assume-old=rocksdb next
+
+test-clusters: tools build next last-release
+	EMBERFS_BUILD=$(CURDIR)/target/release $(CLUSTER_TESTS)
+
+# The lints link nothing, so they need no RocksDB.
+lint: tools
 	scripts/licences
 	scripts/lint-scripts
 	scripts/known-issues --check
 	cargo fmt --all --check
-	cargo clippy $(ALL) --target-dir target/lint --all-targets -- -D warnings
-	RUSTDOCFLAGS="-D warnings" cargo doc $(ALL) --target-dir target/lint --no-deps --document-private-items
+	$(BEHIND) cargo clippy $(LINTED) --all-targets -- -D warnings
+	RUSTDOCFLAGS="-D warnings" $(BEHIND) cargo doc $(LINTED) --no-deps --document-private-items
 
 deb: build
 	@packaging/build-deb target/release target/debian
@@ -74,7 +99,7 @@ next: rocksdb
 		--features emberfs-system/next-version
 
 last-release: rocksdb
-	@scripts/build-last-release
+	@$(BEHIND) scripts/build-last-release
 
 golden: rocksdb
 	scripts/quick
