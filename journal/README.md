@@ -55,6 +55,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [The tail of an append on the bare mount](bare-mount-tail.md)
 - [Keeping the kernel's memory true](watches.md)
 - [inotify across machines](inotify.md)
+- [A `fuseblk` mount, for `sync` and `syncfs`](fuseblk.md)
 - [Cyrus, and read-only shared mappings](cyrus.md)
 - [What routing a user costs](routing-users.md)
 - [What limits Dovecot's IMAP mix](dovecot-logins.md)
@@ -622,6 +623,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [SH1, LI3, LI12, Y14. A change outlived its caller](bugs/sh1-change-outlives-its-caller.md)
 - [LI13. Another thread's lock outlived `exec`](bugs/li13-lock-outlives-exec.md)
 - [H5, E10c. A write was lost after its program had closed the file and ended](bugs/h5-close-and-exit-wait.md)
+- [H5b, H5d, H5e. Three bugs in the path for a kernel that passes `sync` on](bugs/h5-kernel-passes-sync.md)
 - [AL2. Before `finalize`, `close` failed in an outage although its writes were committed](bugs/al2-close-before-finalize.md)
 - [AL3. A node's stop killed an idle `fail_stop` program](bugs/al3-exit-guard-gets-a-program-killed.md)
 - [AL6. `sendfile` between duplicates of a descriptor overwrote the following bytes](bugs/al6-sendfile-to-a-duplicate.md)

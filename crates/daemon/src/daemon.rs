@@ -207,7 +207,6 @@ fn open(
             .on(server.unwrap_or_default()),
         shard: ShardId::FIRST,
         dirsync: config.dirsync,
-        kernel_passes_sync: Features::inherited().passes_sync,
         trusts_clock: config.trusts_clock(),
         confirm_within: config.confirm_within(),
         mappings: config.mappings,

@@ -40,7 +40,6 @@ impl Node {
             incarnation,
             shard: ShardId::FIRST,
             dirsync: false,
-            kernel_passes_sync: true,
             trusts_clock: true,
             confirm_within: Duration::ZERO,
             mappings: false,

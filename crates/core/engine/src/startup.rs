@@ -18,7 +18,6 @@ use crate::{Counters, Engine, KeptSession, NodeState, Shared};
 
 /// What a node is, and how much it may keep.
 #[derive(Clone, Copy, Debug)]
-#[expect(clippy::struct_excessive_bools, reason = "they are independent settings")]
 pub struct Config {
     /// This node.
     pub node: NodeId,
@@ -28,8 +27,6 @@ pub struct Config {
     pub shard: ShardId,
     /// Whether a change of names is committed before it returns.
     pub dirsync: bool,
-    /// Whether the kernel passes `sync` and `syncfs` on to the node.
-    pub kernel_passes_sync: bool,
     /// Whether the clock is known to run while the machine is paused. If not, the node answers
     /// nothing on the strength of a lease alone (R10).
     pub trusts_clock: bool,

@@ -78,6 +78,9 @@ impl Dispatcher {
                 Some(Request::Call(id, call)) => self.post_call(id, call),
                 Some(Request::Interrupt(id)) => mailboxes.broadcast(|| Input::Interrupt(id)),
                 Some(Request::Sync(id, caller)) => NodeSync::begin(id, caller, mailboxes),
+                Some(Request::KernelSync(id, process, thread)) => {
+                    NodeSync::begin_for_kernel(id, process, thread, &self.common);
+                }
                 Some(Request::Watch(file)) => {
                     self.common.watches.add(file, WatchStart::Added(emberfs_shm::now()));
                 }

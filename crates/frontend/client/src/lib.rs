@@ -95,7 +95,7 @@ pub mod calls {
         umask_changed, use_real_descriptors,
     };
     pub use crate::streams::{stream_closing, stream_opened};
-    pub use crate::syncing::{sync_mount, sync_mounts};
+    pub use crate::syncing::{sync_mounts, syncfs};
     pub use crate::sys::{uncancelled, uninterrupted};
     pub use crate::upgrade::{
         before_child, before_credentials_change, before_exec, before_exit, before_thread,

@@ -130,11 +130,11 @@ pub fn note_inherited_files() {
         let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         // This does not read the table of mounts. A file of another file system only wastes a place.
         if let Ok(found) = statx(sys::borrow(fd), c"", flags, StatxFlags::TYPE | StatxFlags::INO)
-            && found.stx_dev_major == 0
+            && crate::open_file::may_be_on_mount(&found)
             && u32::from(found.stx_mode) & libc::S_IFMT == libc::S_IFREG
             && let Some(process) = Process::get()
         {
-            let device = makedev(0, found.stx_dev_minor);
+            let device = makedev(found.stx_dev_major, found.stx_dev_minor);
             process.locked.insert(FileId::from_number(found.stx_ino), device);
         }
     }

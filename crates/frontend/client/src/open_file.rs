@@ -91,7 +91,7 @@ pub fn locate(
     if !may_be_on_mount(&cached) {
         return Ok(None);
     }
-    let device = makedev(0, cached.stx_dev_minor);
+    let device = makedev(cached.stx_dev_major, cached.stx_dev_minor);
     let mount = retry.attempt(|| process.mounts.try_by_device(device).ok()).ok_or(Unsure)?;
     Ok(mount.map(|mount| (mount, cached)))
 }
@@ -102,9 +102,10 @@ pub fn cached_stat(fd: BorrowedFd) -> Option<Statx> {
     statx(fd, c"", flags, StatxFlags::TYPE | StatxFlags::INO).ok()
 }
 
-/// Whether this is a file or a directory on a file system that has no disk of its own.
+/// Whether this is a file or a directory on a file system that has no disk of its own, or a loop device as in tests.
 pub fn may_be_on_mount(cached: &Statx) -> bool {
-    cached.stx_dev_major == 0
+    const LOOP_MAJOR: u32 = 7;
+    matches!(cached.stx_dev_major, 0 | LOOP_MAJOR)
         && matches!(u32::from(cached.stx_mode) & libc::S_IFMT, libc::S_IFREG | libc::S_IFDIR)
 }
 

@@ -2,7 +2,7 @@
 
 use std::ffi::CStr;
 use std::ops::ControlFlow;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use emberfs_shm::{SyncProbe, mount_table};
 use emberfs_types::Errno;
@@ -14,8 +14,17 @@ use crate::mounts::ShortPath;
 use crate::open_file::{cached_stat, may_be_on_mount};
 use crate::sys::{self, NoCancellation};
 
-/// What follows the kernel's `syncfs` of a real descriptor.
-pub fn sync_mount(fd: BorrowedFd) -> Result<(), Errno> {
+/// `syncfs`, where `kernel` makes the system call. On a mount that call would add nothing.
+/// It could only wait a second time, in a request that does not name the descriptor.
+pub fn syncfs(fd: BorrowedFd, kernel: impl FnOnce() -> Result<(), Errno>) -> Result<(), Errno> {
+    crate::upgrade::upgrade(fd.as_raw_fd())?;
+    if !is_on_mount(fd) {
+        kernel()?;
+    }
+    sync_mount(fd)
+}
+
+fn sync_mount(fd: BorrowedFd) -> Result<(), Errno> {
     // The table of mounts may lack this one, so every file system that could be ours is asked.
     if cached_stat(fd).is_some_and(|cached| !may_be_on_mount(&cached)) {
         return Ok(());

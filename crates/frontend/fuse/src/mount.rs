@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use emberfs_shm::mount_table;
 use emberfs_types::IO_MAX;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::mount::{
@@ -41,6 +42,9 @@ pub struct Options {
     pub mappings: bool,
     /// Whether the mount may be bound with an id mapping.
     pub id_maps: bool,
+    /// Makes the mount a `fuseblk`, on this block device, which is never read. Such a mount gets `sync` and `syncfs` as every
+    /// mount does from Linux 7.4 on. Only tests ask for it, since it can hang a machine (`journal/fuseblk.md`).
+    pub block_device: Option<PathBuf>,
 }
 
 /// Why there is no mount.
@@ -70,7 +74,7 @@ pub fn mount(path: &Path, options: &Options) -> Result<(OwnedFd, Features), Moun
 /// Leaves a disconnected mount at `path`, on which every call gives `ENOTCONN`.
 pub fn mount_dead(path: &Path, source: &str) -> Result<(), MountError> {
     on_free_point(path, || {
-        let (_, detached) = create(source, false)?;
+        let (_, detached) = create("fuse", source, false)?;
         move_to(path, &detached, MoveMountFlags::empty())
     })
 }
@@ -100,7 +104,10 @@ fn attach(
     options: &Options,
     flags: MoveMountFlags,
 ) -> io::Result<(OwnedFd, Features)> {
-    let (fd, detached) = create(&options.source, options.mappings)?;
+    let (fd, detached) = match &options.block_device {
+        Some(disk) => create_on_block_device(disk, options)?,
+        None => create("fuse", &options.source, options.mappings)?,
+    };
     let (device, refuses_mappings) = (Device::new(fd.try_clone()?)?, !options.mappings);
     let passthrough = if refuses_mappings { feature::PASSTHROUGH } else { 0 };
     let id_maps = if options.id_maps { feature::ALLOW_IDMAP } else { 0 };
@@ -108,7 +115,8 @@ fn attach(
     if agreed & id_maps != id_maps {
         return Err(io::Error::other("`idmapped_mounts` needs Linux 6.12"));
     }
-    let (passes_sync, allows_id_maps) = (agreed & feature::HAS_SYNCFS != 0, options.id_maps);
+    let passes_sync = agreed & feature::HAS_SYNCFS != 0 || options.block_device.is_some();
+    let allows_id_maps = options.id_maps;
     let warn = |error: &_| {
         tracing::warn!("without FUSE passthrough, a refused mapping gives SIGBUS: {error}");
     };
@@ -121,10 +129,22 @@ fn attach(
     Ok((fd, Features { passes_sync, splices_directly, refuses_mappings, allows_id_maps, backing }))
 }
 
+/// The kernel takes the source for the device's path, so that is a link in the directory that is the usual source.
+fn create_on_block_device(disk: &Path, options: &Options) -> io::Result<(OwnedFd, OwnedFd)> {
+    let link = [&*options.source, mount_table::BLOCK_DEVICE].concat();
+    _ = std::fs::remove_file(&link);
+    std::os::unix::fs::symlink(disk, &link)?;
+    let (device, detached) = create("fuseblk", &link, options.mappings)?;
+    // The mount's end waits for the server. With this copy, which every child inherits, a process that is killed
+    // has closed the device before it can come to that.
+    std::mem::forget(rustix::io::dup(&detached)?);
+    Ok((device, detached))
+}
+
 /// Gives the device of a new file system, and its mount, which is not attached anywhere.
-fn create(source: &str, runs_programs: bool) -> io::Result<(OwnedFd, OwnedFd)> {
+fn create(kind: &str, source: &str, runs_programs: bool) -> io::Result<(OwnedFd, OwnedFd)> {
     let device = Device::open()?;
-    let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    let context = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
     for (key, value) in [
         ("source", source),
         ("subtype", "emberfs"),

@@ -85,6 +85,13 @@ fn noting_failure<T: From<i8> + PartialEq>(fd: c_int, result: T) -> T {
     result
 }
 
+/// `syncfs`, where `next` makes the system call.
+pub fn sync_file_system(fd: c_int, next: impl Fn() -> c_int) -> c_int {
+    let errno = || Errno(unsafe { *libc::__errno_location() });
+    let kernel = || if next() == 0 { Ok(()) } else { Err(errno()) };
+    noting_failure(fd, status(|| Some(calls::syncfs(descriptor(fd)?, kernel)), &next))
+}
+
 fn written(
     fd: c_int,
     served: impl FnOnce() -> Served<usize>,
@@ -128,10 +135,7 @@ hook!(fsync | fdatasync(fd: c_int) -> c_int, needs [fd], |next| {
     cancellation_point();
     noting_failure(fd, status(|| calls::sync(descriptor(fd)?), next))
 });
-hook!(syncfs(fd: c_int) -> c_int, needs [fd], |next| noting_failure(fd, match next() {
-    0 => status(|| Some(calls::sync_mount(descriptor(fd)?)), || 0),
-    failed => failed,
-}));
+hook!(syncfs(fd: c_int) -> c_int, |next| sync_file_system(fd, next));
 // It returns nothing, so the caller ignores the result.
 hook!(sync() -> c_int, |next| {
     next();

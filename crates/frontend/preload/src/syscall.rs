@@ -148,16 +148,14 @@ extern "C" fn close_range_by_number(_: usize, first: u32, last: u32, flags: u32)
 
 /// The kernel may pass neither `sync` nor `syncfs` on to the node.
 extern "C" fn sync_by_number(number: usize, fd: usize) -> isize {
-    let result = unsafe { whole_system_call(number, fd, 0, 0, 0, 0, 0) };
+    let next = || unsafe { unhooked(number, [fd, 0, 0, 0, 0, 0]) as libc::c_int };
     calls::in_call(|| {
-        if number.cast_signed() as libc::c_long == libc::SYS_sync {
-            calls::sync_mounts();
-        } else if result == 0
-            && let Some(Err(errno)) = crate::hook::descriptor(integer(fd)).map(calls::sync_mount)
-        {
-            return Failure::with(errno.0);
+        if number.cast_signed() as libc::c_long == libc::SYS_syncfs {
+            return crate::io::sync_file_system(integer(fd), next) as isize;
         }
-        result
+        next();
+        calls::sync_mounts();
+        0
     })
 }
 

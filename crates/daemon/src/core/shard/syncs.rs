@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
+use emberfs_fuse::KernelSync;
 use emberfs_types::{CallId, EioCause, FileId, Handle, ProcessId, ShardId};
 
 use super::Shard;
-use crate::core::Mailboxes;
+use crate::core::{Common, Mailboxes};
 
 /// One request, which all the shards share.
 pub struct NodeSync {
@@ -33,6 +34,27 @@ impl NodeSync {
             mailboxes.tell(shard, move |shard: &mut Shard| {
                 shard.syncs.push((shard.engine.begin_sync(), sync));
             });
+        }
+    }
+
+    /// The same for the kernel's request, which is alike for `sync` and for a `syncfs` of any file. So its caller
+    /// is inspected, or a `sync` would use up errors that it cannot give. There is a thread for each that waits.
+    pub fn begin_for_kernel(id: CallId, process: ProcessId, thread: u32, common: &Arc<Common>) {
+        let begin = move |call, common: &Common| {
+            let caller = match call {
+                KernelSync::Sync => None,
+                KernelSync::Syncfs(file) => Some((process, file, None)),
+                KernelSync::Unknown => {
+                    common.mount.session().refuse_sync(id);
+                    None
+                }
+            };
+            Self::begin(id, caller, &common.mailboxes);
+        };
+        let shared = common.clone();
+        let inspect = move || begin(emberfs_fuse::kernel_sync(thread), &shared);
+        if std::thread::Builder::new().name("sync".into()).spawn(inspect).is_err() {
+            begin(KernelSync::Unknown, common);
         }
     }
 }

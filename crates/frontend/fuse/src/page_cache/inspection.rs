@@ -13,6 +13,9 @@ use std::io::ErrorKind::{NotFound, PermissionDenied};
 use std::path::Path;
 use std::sync::LazyLock;
 
+use emberfs_types::FileId;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+
 /// What the system call behind a request does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Syscall {
@@ -174,6 +177,37 @@ fn naming(number: libc::c_long, registers: &[u64]) -> Naming {
         _ => false,
     };
     u32::try_from(fd as i32).ok().filter(|_| has_no_path).map_or(Naming::Path, Naming::Descriptor)
+}
+
+/// The call for which the kernel has sent `FUSE_SYNCFS`. That request names neither the call nor a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KernelSync {
+    /// `sync`, which drops any error.
+    Sync,
+    /// `syncfs`, of a descriptor for this file.
+    Syncfs(FileId),
+    /// Another call, or that of a thread which cannot be inspected.
+    Unknown,
+}
+
+/// Finds that out. It can wait for the caller, so no engine thread may call it.
+pub fn kernel_sync(tid: u32) -> KernelSync {
+    /// A minute, since a thread that has no processor loses nothing by waiting.
+    const TRIES: u32 = 600_000;
+    // The same calls of a 32-bit x86 program. No 64-bit call with one of those numbers syncs anything.
+    let is = |number, native, other| {
+        number == native || (cfg!(target_arch = "x86_64") && number == other)
+    };
+    match sleeping_call(tid, TRIES) {
+        Some((number, _)) if is(number, libc::SYS_sync, 36) => KernelSync::Sync,
+        Some((number, registers)) if is(number, libc::SYS_syncfs, 344) => {
+            let link = registers.first().map(|&fd| format!("/proc/{tid}/fd/{}", fd as i32));
+            let found = link.map(|it| statx(CWD, it, AtFlags::STATX_DONT_SYNC, StatxFlags::INO));
+            let file = found.and_then(Result::ok).map(|it| FileId::from_number(it.stx_ino));
+            file.map_or(KernelSync::Unknown, KernelSync::Syncfs)
+        }
+        _ => KernelSync::Unknown,
+    }
 }
 
 /// Whether a thread is asleep in a rename whose target need not exist.

@@ -146,7 +146,7 @@ impl Session {
                 };
                 (opening.reply_kind(backing), answer)
             }
-            Awaits::Space | Awaits::Sync { .. } => panic!("request {id} is not a call"),
+            Awaits::Space | Awaits::Sync(_) => panic!("request {id} is not a call"),
         };
         let answer = answer.and_then(|reply| reply_kind.fit(reply));
         let now = now();
@@ -231,6 +231,12 @@ impl Session {
         self.device.reply(unique, Ok(figures.as_bytes()));
     }
 
+    /// Has a sync give `EACCES` in place of success, since nothing shows which losses it should report.
+    pub fn refuse_sync(&mut self, id: CallId) {
+        let request = self.unanswered.get_mut(&id).expect("the sync is unanswered");
+        request.awaits = Awaits::Sync(Err(Errno::EACCES));
+    }
+
     /// Answers a [`Sync`](super::Request::Sync).
     pub fn answer_sync(&mut self, id: CallId, outcome: Result<(), EioCause>) {
         let Unanswered { tracked, awaits } = self.take(id);
@@ -239,8 +245,8 @@ impl Session {
                 self.fail_stop.before_error(tracked.tid, Errno::EIO);
                 Err(cause.report(tracked.file, tracked.tid))
             }
-            (Ok(()), Awaits::Sync { is_probe: true }) => Err(Errno::ENODATA),
-            (Ok(()), _) => Ok(&[][..]),
+            (Ok(()), Awaits::Sync(reply)) => reply.map(|()| &[][..]),
+            (Ok(()), _) => panic!("request {id} is not a sync"),
         };
         self.device.reply(tracked.unique, body);
     }

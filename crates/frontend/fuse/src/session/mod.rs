@@ -16,8 +16,8 @@ use std::path::Path;
 
 use emberfs_host::{FailStop, Origin};
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Caller, FileId, Handle, Instant, PageCacheRole, ProcessId, R_OK,
-    VolumeId,
+    Answer, Arrival, Call, CallId, Caller, Errno, FileId, Handle, Instant, PageCacheRole,
+    ProcessId, R_OK, VolumeId,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -50,6 +50,8 @@ pub enum Request {
     /// A wait for the commit of every change that has returned on this machine, to be answered with
     /// [`Session::answer_sync`]. It has its process and file if an error can be given, as by `syncfs`.
     Sync(CallId, Option<(ProcessId, FileId, Option<emberfs_types::Handle>)>),
+    /// The same from the kernel, with the process and the thread that are [in some kind of sync](crate::kernel_sync).
+    KernelSync(CallId, ProcessId, u32),
     /// The library has added an inotify watch on this file. It needs no answer.
     Watch(FileId),
 }
@@ -99,10 +101,8 @@ enum Awaits {
     Reply(ReplyKind, #[expect(dead_code, reason = "it is held until the reply")] Option<Charge>),
     Step(Opening, Caller, Arrival),
     Space,
-    /// Whether the request is the library's, and not the kernel's own.
-    Sync {
-        is_probe: bool,
-    },
+    /// With the reply that says that the changes are committed.
+    Sync(Result<(), Errno>),
 }
 
 impl Session {

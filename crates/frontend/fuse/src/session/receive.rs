@@ -188,13 +188,22 @@ fn admit(
             unanswered.insert(id, Unanswered { tracked, awaits: Awaits::Space });
             return Ok(Some(Request::StatFs(id, file.volume)));
         }
-        opcode::SYNCFS | opcode::GETXATTR | opcode::IOCTL
+        opcode::SYNCFS => {
+            let (process, tracked) = (processes.identify(tid)?, Tracked::plain(unique, tid, file));
+            unanswered.insert(id, Unanswered { tracked, awaits: Awaits::Sync(Ok(())) });
+            return Ok(Some(Request::KernelSync(id, process, tid)));
+        }
+        opcode::GETXATTR | opcode::IOCTL
             if let Some((kind, handle)) = sync_kind(header.opcode, Arguments(args.0)) =>
         {
+            // The kernel's own request has just had that call's time.
+            if kind == SyncProbe::Sync && page_cache.features.passes_sync {
+                return Err(Errno::ENODATA);
+            }
             let process =
                 (kind == SyncProbe::Syncfs).then(|| processes.identify(tid)).transpose()?;
             let tracked = Tracked::plain(unique, tid, file);
-            let awaits = Awaits::Sync { is_probe: header.opcode != opcode::SYNCFS };
+            let awaits = Awaits::Sync(Err(Errno::ENODATA));
             unanswered.insert(id, Unanswered { tracked, awaits });
             return Ok(Some(Request::Sync(id, process.map(|it| (it, file, handle)))));
         }
@@ -269,11 +278,9 @@ const fn is_open_to_anybody(opcode: u32) -> bool {
     )
 }
 
-/// Which sync a request asks for, if any, and through which handle.
+/// Which sync a probe asks for, if any, and through which handle.
 fn sync_kind(opcode: u32, mut args: Arguments) -> Option<(SyncProbe, Option<Handle>)> {
-    if opcode == opcode::SYNCFS {
-        return Some((SyncProbe::Syncfs, None));
-    } else if opcode == opcode::IOCTL {
+    if opcode == opcode::IOCTL {
         let abi::IoctlIn { fh, command, .. } = args.take().ok()?;
         return (command == SyncProbe::IOCTL).then_some((SyncProbe::Syncfs, Some(Handle(fh))));
     }

@@ -44,7 +44,13 @@ impl StallView for &Shared {
 
 /// Nobody keeps this gate, which lets every call pass once it has been dropped.
 pub fn options() -> Options {
-    Options { source: "test".into(), gate: Gate::new().unwrap(), mappings: true, id_maps: false }
+    Options {
+        source: "test".into(),
+        gate: Gate::new().unwrap(),
+        mappings: true,
+        id_maps: false,
+        block_device: None,
+    }
 }
 
 pub struct Machine {
