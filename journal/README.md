@@ -122,6 +122,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Backups: our own format, and not restic's](backups.md)
 - [What a local user could do, and what the kernel lets us refuse](local-users.md)
 - [Noticing a restore of etcd without asking etcd (V8)](watermarks.md)
+- [Noticing that a journal has gone back (U5, S9r)](journal-watermarks.md)
 - [Running beside only the last release](one-release-back.md)
 - [The trash, and sets of backups](trash.md)
 - [A backup visits what changed](logged-backups.md)

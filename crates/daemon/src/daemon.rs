@@ -28,7 +28,9 @@ use crate::inheritance::{GATE_VARIABLE, PROOF_VARIABLE, inherited};
 use crate::moves::Moves;
 use crate::process::{StopSignals, start_logging};
 use crate::shared_area::{self, ENGINE_CACHE_SHARE};
-use crate::{Error, dirs, http, identity, journal_place, migration, restart, slow_disks, twin};
+use crate::{
+    Error, dirs, http, identity, journal_check, journal_place, migration, restart, slow_disks, twin,
+};
 
 /// Names a [`Bug`] to plant, in a build that can have them.
 ///
@@ -96,6 +98,10 @@ fn live(config: Result<Config, Error>, path: &Path) -> Result<(), (Exit, Error)>
             Error::Superseded => (Exit::Superseded, error),
             Error::StoreHasRoom | Error::CopiesAreBack => (Exit::StartAgain, error),
             Error::StoreDamaged => rebuild(error),
+            Error::JournalBehind => match journal_check::note_behind(&config) {
+                Ok(()) => (Exit::StartAgain, error),
+                Err(cause) => (Exit::Failed, Error::File(config.data_dir.clone(), cause)),
+            },
             _ => (Exit::Failed, error),
         })
         .map_err(unless_disk_failed)
@@ -177,11 +183,8 @@ fn open(
         }
         None => (open_journal(config)?, None),
     };
-    let held = recovery.copies.values().filter_map(|it| Some(it.metadata.clone()?.placement));
-    let mut memory = emberfs_map::KnownEntries::open(held, twin::members_file(config));
-    memory.lacks_journal = absence.is_some();
     let server = absence.is_none().then(|| twin::server_id(config)).transpose()?;
-    memory.tenancy = twin::tenancy(config, server, &recovery, tls.as_ref()).into();
+    let memory = known_entries(config, server, (&journal, &recovery), &version, tls.as_ref())?;
     let wake = mailboxes.map_waker();
     let map = emberfs_map::Service::start(config.open_map()?, config.node, memory, wake)?;
     let shelves =
@@ -252,6 +255,25 @@ fn open(
     })
 }
 
+/// What the node's disks know of the map, and what the map must check. A daemon without its copies is no `server`.
+fn known_entries(
+    config: &Config,
+    server: Option<emberfs_types::ServerId>,
+    (journal, recovery): (&FileJournal, &emberfs_journal::Recovery),
+    version: &emberfs_net::ClusterVersion,
+    tls: Option<&emberfs_net::Tls>,
+) -> io::Result<emberfs_map::KnownEntries> {
+    let held = recovery.copies.values().filter_map(|it| Some(it.metadata.clone()?.placement));
+    let mut known = emberfs_map::KnownEntries::open(held, twin::members_file(config));
+    known.lacks_journal = server.is_none();
+    known.tenancy = twin::tenancy(config, server, recovery, tls).into();
+    if server.is_some() {
+        known.journal_check =
+            Some(journal_check::begin(config, journal.share()?, recovery, version.clone()));
+    }
+    Ok(known)
+}
+
 fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recovery), Error> {
     let run_number = RandomState::new().hash_one(now()) as u32;
     let options = emberfs_journal::Options {
@@ -260,6 +282,7 @@ fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recove
         polls: config.polling == Polling::Always,
         faults: config.faults,
         last_run: journal_place::begin_opening(config, run_number),
+        stale_run: journal_check::stale_run(config),
         run_number: Some(run_number),
     };
     let attempt = || FileJournal::open(&config.journal_dir(), options);

@@ -86,6 +86,11 @@ pub enum Error {
     )]
     Superseded,
     #[error(
+        "the journal lacks entries that it had flushed, so its disk has gone back or lost writes. The daemon starts \
+         again, and its copies then count only once they have caught up"
+    )]
+    JournalBehind,
+    #[error(
         "the disk of {} is not mounted on {}. Mount it, or an empty disk in its place. If the directory \
          is to do without that disk from now on, delete {} and restart the node",
         dir.display(), mount_point.display(), record.display()

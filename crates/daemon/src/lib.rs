@@ -34,6 +34,7 @@ mod freezes;
 mod http;
 mod identity;
 mod inheritance;
+mod journal_check;
 mod journal_place;
 mod metrics;
 mod migration;

@@ -16,6 +16,15 @@ use crate::{
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JournalMark(pub u64);
 
+/// How far a journal has been flushed. Unlike a [`JournalMark`], it keeps its meaning through restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JournalPosition {
+    /// Tells the journal from all others, including one that was made from it.
+    pub journal: u64,
+    /// It never falls while the disk keeps what was flushed.
+    pub address: u64,
+}
+
 /// An entry of the journal. Each belongs to one volume.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum JournalEntry {

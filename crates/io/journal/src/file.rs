@@ -64,6 +64,8 @@ pub struct Options {
     /// The [run](FileJournal::run) of the node's last journal, if that was in another directory. Any other
     /// journal is out of date, so its copies keep their records, but lose their marks (R17).
     pub last_run: Option<u64>,
+    /// A run that has found its journal to have gone back. If that was the last, the copies lose their marks too.
+    pub stale_run: Option<u64>,
     /// A fresh random number for the new run. By it the caller can recognize the journal after a crash amid the opening.
     pub run_number: Option<u32>,
 }
@@ -81,6 +83,7 @@ impl Default for Options {
             polls: false,
             faults: false,
             last_run: None,
+            stale_run: None,
             run_number: None,
         }
     }
@@ -154,7 +157,9 @@ impl FileJournal {
                 }
             },
         };
-        if options.last_run.is_some_and(|run| log.previous_run().is_none_or(|it| it.0 != run)) {
+        if options.last_run.is_some_and(|run| log.previous_run().is_none_or(|it| it.0 != run))
+            || recovery.end.is_some_and(|(run, _)| Some(run) == options.stale_run)
+        {
             disown_kept_journals(dir)?;
             if drop_marks(&mut recovery) {
                 (log, recovery) = rewrite(dir, size, options, recovery)?;

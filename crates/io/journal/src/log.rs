@@ -18,7 +18,8 @@ use std::io;
 use std::ops::Range;
 
 use emberfs_types::{
-    Index, Journal, JournalEntry, JournalFull, JournalMark, RECORD_MAX, Record, VolumeId,
+    Index, Journal, JournalEntry, JournalFull, JournalMark, JournalPosition, RECORD_MAX, Record,
+    VolumeId,
 };
 use zerocopy::IntoBytes;
 
@@ -362,6 +363,11 @@ impl<M: Medium> Log<M> {
         self.confirmed
     }
 
+    /// How far this journal is on the disk.
+    pub fn position(&self) -> JournalPosition {
+        position(self.ring.salt, self.confirmed)
+    }
+
     /// Names this journal and this opening of it.
     pub(crate) fn run(&self) -> u64 {
         run_id(self.ring.salt, &self.anchor)
@@ -461,8 +467,15 @@ pub(crate) fn last_run(medium: &impl Medium) -> Option<Run> {
     Some(Run { id: run_id(salt, &anchor), number: anchor.run.get() })
 }
 
-fn run_id(salt: u64, anchor: &Anchor) -> u64 {
+pub(crate) fn run_id(salt: u64, anchor: &Anchor) -> u64 {
     format::checksum(salt, &[anchor.run.as_bytes()])
+}
+
+/// The salt names the journal. It is a secret, which a checksum would give away.
+#[expect(deprecated, reason = "its successor may change from one compiler to the next")]
+pub(crate) fn position(salt: u64, address: u64) -> JournalPosition {
+    let journal = std::hash::Hasher::finish(&std::hash::SipHasher::new_with_keys(salt, 0));
+    JournalPosition { journal, address }
 }
 
 /// The address up to which the head may write: the page that holds a durable anchor's tail, one lap

@@ -4,11 +4,12 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use emberfs_types::{CopyMetadata, JournalCopy, Record, Undecodable, VolumeId};
+use emberfs_types::{CopyMetadata, JournalCopy, JournalPosition, Record, Undecodable, VolumeId};
 use zerocopy::IntoBytes;
 
 use crate::format::{self, Anchor, Cursor, HEADER, Header, LABELS, Label, MAGIC, Ring, VERSION};
 use crate::live::Live;
+use crate::log::{position, run_id};
 use crate::salvage::salvage;
 use crate::{Medium, PAGE};
 
@@ -20,6 +21,15 @@ pub struct Recovery {
     /// Set if confirmed entries are known to be missing, in which case records may have gaps. Damage
     /// to entries that nothing follows cannot be told from a crash, so no copy is trusted at start (R13).
     pub damage: Option<Damaged>,
+    /// The [run](crate::FileJournal::run) that last wrote the journal, and where its readable entries end.
+    pub end: Option<(u64, JournalPosition)>,
+}
+
+impl Recovery {
+    /// Whether any copy has its mark, and so vouches for all that it has ever acknowledged (R17).
+    pub fn has_marks(&self) -> bool {
+        self.copies.values().flat_map(|copy| &copy.metadata).any(|it| it.integrity.is_complete)
+    }
 }
 
 /// Damage to a journal that a crash cannot explain.
@@ -137,6 +147,11 @@ impl Replay<'_> {
         self.bodies.extend(body.map(|body| (header.address.get(), record(body))));
     }
 
+    /// See [`Recovery::end`].
+    pub fn last_run<M>(&self, ring: &Ring<M>, anchor: &Anchor) -> (u64, JournalPosition) {
+        (run_id(ring.salt, anchor), position(ring.salt, self.end.address))
+    }
+
     /// The live entries of each volume, except the damaged ones.
     pub fn into_copies(self) -> Result<BTreeMap<VolumeId, JournalCopy>, Undecodable> {
         let Self { live, mut bodies, .. } = self;
@@ -165,7 +180,8 @@ pub(crate) fn replay(
     if confirmed > replay.end.address || is_cut_short(ring, replay.end) {
         return Err(OpenError::Damaged(salvage(ring, anchor, replay, confirmed)?));
     }
-    Ok((replay.end, Recovery { copies: replay.into_copies()?, damage: None }))
+    let end = Some(replay.last_run(ring, &anchor));
+    Ok((replay.end, Recovery { copies: replay.into_copies()?, damage: None, end }))
 }
 
 /// Whether the chain may end at `end` only because the disk could not read what follows.

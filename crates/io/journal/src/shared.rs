@@ -161,6 +161,11 @@ impl FileJournal {
         self.shared.lock().log.run()
     }
 
+    /// How far the journal is on the disk.
+    pub fn position(&self) -> emberfs_types::JournalPosition {
+        self.shared.lock().log.position()
+    }
+
     /// Another handle on the same journal, for another shard.
     pub fn share(&self) -> io::Result<Self> {
         Self::attach(self.flusher.clone())

@@ -7,7 +7,7 @@
 //! PREFIX/news/all   the latest change to the nodes or to the paths of volumes
 //! PREFIX/era        when etcd was last restored
 //! PREFIX/heard/N    the era in which node N last checked in
-//! PREFIX/mark/N     empty, and written whenever node N raises its watermark
+//! PREFIX/mark/N     node N's watermark, which has its journals' positions from version 5 on
 //! PREFIX/revoked    the list of revoked certificates
 //! PREFIX/tenures    empty, and written whenever a server takes over a node from another
 //! ```
@@ -32,7 +32,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use emberfs_types::{ClusterId, NodeId, Placement, VolumeId, text};
+use emberfs_types::{ClusterId, JournalPosition, NodeId, Placement, VolumeId, text};
 use etcd_client::{
     AlarmAction, AlarmType, Certificate, Client, Compare, CompareOp, ConnectOptions, GetOptions,
     GetResponse, Identity, KeyValue, StatusResponse, TlsOptions, Txn, TxnOp, TxnOpResponse,
@@ -42,7 +42,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::warn;
 
 use crate::format::Era;
-use crate::{Batch, Entry, Error, EtcdSettings, Map, SealKey, Swap, Watch, Watermark, format};
+use crate::{
+    Batch, Entry, Error, EtcdSettings, Map, SealKey, Swap, Watch, Watermark, format, watermark,
+};
 
 /// How long a member may take over a read before the next one is asked too.
 const HEDGE_READ: Duration = Duration::from_millis(50);
@@ -502,8 +504,18 @@ impl Map for Etcd {
         self.set_watermark(watermark);
     }
 
-    fn raise_watermark(&self, node: NodeId) -> Result<Option<Watermark>, Error> {
-        self.write_watermark(node).map(Some)
+    fn journal_positions(&self, node: NodeId) -> Result<Vec<JournalPosition>, Error> {
+        let stored = self.get(self.key(WATERMARKS, node.0).as_bytes(), &GetOptions::new())?;
+        let decode = |it: &KeyValue| watermark::decode_positions(it.value(), self.seal_key);
+        Ok(stored.kvs().first().and_then(decode).unwrap_or_default())
+    }
+
+    fn raise_watermark(
+        &self,
+        node: NodeId,
+        positions: &[JournalPosition],
+    ) -> Result<Option<Watermark>, Error> {
+        self.write_watermark(node, &watermark::encode_positions(positions, self.seal_key)).map(Some)
     }
 
     /// The first era is no exception: etcd may have been started empty, and filled by the nodes.

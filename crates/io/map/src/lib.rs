@@ -25,7 +25,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use emberfs_types::{ClusterId, Member, NodeId, Placement, VolumeId};
+use emberfs_types::{ClusterId, JournalPosition, Member, NodeId, Placement, VolumeId};
 use serde::{Deserialize, Serialize};
 
 pub use embedded::Embedded;
@@ -36,11 +36,14 @@ pub use restore::KnownEntries;
 pub use seal::SealKey;
 pub use service::{REQUEST_TIMEOUT, Service, WatchScope};
 pub use tenancy::Tenancy;
-pub use watermark::Watermark;
+pub use watermark::{JournalCheck, Watermark};
 
 /// Why the map gave no answer. A swap or a creation that fails may still have happened.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// The node's watermark is ahead of its journal.
+    #[error("the journal lacks entries that it had flushed")]
+    JournalBehind,
     /// The embedded map's directory could not be used.
     #[error("cannot use the map in {0}: {1}")]
     Io(PathBuf, io::Error),
@@ -179,8 +182,17 @@ pub trait Map: Send + Sync {
     /// From now on, takes the map for restored if it lacks the write that this watermark records.
     fn expect_watermark(&self, _: Watermark) {}
 
-    /// Makes such a write, and expects it from now on. `None` if the map is never restored by itself.
-    fn raise_watermark(&self, _: NodeId) -> Result<Option<Watermark>, Error> {
+    /// The positions of a node's journals, as of its last watermark.
+    fn journal_positions(&self, _: NodeId) -> Result<Vec<JournalPosition>, Error> {
+        Ok(Vec::new())
+    }
+
+    /// Makes such a write, with these positions, and expects it from now on. `None` if the map is never restored by itself.
+    fn raise_watermark(
+        &self,
+        _: NodeId,
+        _: &[JournalPosition],
+    ) -> Result<Option<Watermark>, Error> {
         Ok(None)
     }
 

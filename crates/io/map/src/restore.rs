@@ -35,6 +35,8 @@ pub struct KnownEntries {
     pub lacks_journal: bool,
     /// `None` if the daemon has no copies, or if only one machine can use the map.
     pub tenancy: Mutex<Option<Tenancy>>,
+    /// `None` if the daemon has no copies.
+    pub journal_check: Option<crate::JournalCheck>,
 }
 
 /// The entries that a listing has not shown to be as good as the node's own.
@@ -73,6 +75,7 @@ impl KnownEntries {
             file: Some(KeptFile::new(file)),
             lacks_journal: false,
             tenancy: Mutex::default(),
+            journal_check: None,
         }
     }
 
@@ -80,6 +83,10 @@ impl KnownEntries {
     pub fn address_in(file: &std::path::Path, node: NodeId) -> Option<String> {
         let members: Vec<Member> = read(file).ok()?;
         Some(members.into_iter().find(|it| it.node == node)?.address)
+    }
+
+    pub(crate) fn member_count(&self) -> usize {
+        lock(&self.members).len()
     }
 
     pub(crate) fn watermark_file(&self) -> Option<PathBuf> {

@@ -78,6 +78,7 @@ struct Shared {
     scope: WatchScope,
     is_down: AtomicBool,
     is_superseded: AtomicBool,
+    is_journal_behind: AtomicBool,
     refuses_writes: AtomicBool,
     probes_answered: AtomicU64,
     requests: Mutex<Requests>,
@@ -119,14 +120,15 @@ impl Service {
     pub fn start(
         map: Arc<dyn Map>,
         node: NodeId,
-        known: KnownEntries,
+        mut known: KnownEntries,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let (sender, events) = mpsc::channel();
         let (member_sender, members) = mpsc::channel();
         let (reread_sender, rereads) = mpsc::channel();
         let (revocation_sender, revocations) = mpsc::channel();
-        let start_writer = |file| WatermarkWriter::start(Arc::clone(&map), node, file);
+        let journal = known.journal_check.take();
+        let start_writer = |file| WatermarkWriter::start(Arc::clone(&map), node, file, journal);
         let watermark = known.watermark_file().map(start_writer).transpose()?;
         let shared = Arc::new(Shared {
             map,
@@ -136,6 +138,7 @@ impl Service {
             scope: WatchScope::default(),
             is_down: AtomicBool::new(false),
             is_superseded: AtomicBool::new(false),
+            is_journal_behind: AtomicBool::new(false),
             refuses_writes: AtomicBool::new(false),
             probes_answered: AtomicU64::new(0),
             requests: Mutex::default(),
@@ -192,6 +195,12 @@ impl Service {
         self.shared.is_superseded.load(Relaxed)
     }
 
+    /// Whether the node's watermark is ahead of its journal. Then nothing of the map is passed on, so no copy
+    /// takes part in anything, and the daemon must start again without its marks.
+    pub fn is_journal_behind(&self) -> bool {
+        self.shared.is_journal_behind.load(Relaxed)
+    }
+
     /// Whether the map is down, or too slow for the node's start to wait for it.
     pub fn is_down_or_late(&self) -> bool {
         self.is_down() || (self.started.elapsed() >= LISTING_WAIT && !self.shared.lock().open)
@@ -210,7 +219,8 @@ impl Service {
     /// Raises the node's watermark, so that the restore of any snapshot from before now will be noticed.
     pub fn begin_stopping(&mut self) {
         let writer = self.shared.watermark.as_ref().filter(|_| self.has_listed());
-        self.stopping = writer.map(|it| (it.raise(), Instant::now() + STOP_TIMEOUT));
+        self.stopping = writer
+            .map(|it| (it.raise(self.shared.known.member_count()), Instant::now() + STOP_TIMEOUT));
     }
 
     /// Waits briefly for what [`Self::begin_stopping`] has begun.

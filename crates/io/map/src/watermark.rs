@@ -1,30 +1,39 @@
-//! Stores a revision that the map has reached on the node's disk, so that the node can notice a restore.
+//! Lets a node notice that the map, or its own journal, has gone back.
 //!
 //! A restored etcd can look exactly like one that has only restarted, so the evidence must lie outside
 //! it. Each node writes to a key of its own, and then stores that write's revision on its disk: its
 //! *watermark*. A map in which the key is older has lost a confirmed write. No restart or election of
 //! etcd can cause that, and nothing that others write or probe afterwards can hide it.
 //!
-//! A node raises its watermark after each listing, every [`RAISE_EVERY`], and as it stops. A watermark
-//! that is old or lost only proves less.
+//! The same holds the other way round. The key's value says how far the node's journal had been flushed, and a
+//! journal that ends before that has lost confirmed entries (R17). A journal that the value does not name
+//! proves nothing. The value names the last few, since a disk that was replaced may be put back.
+//!
+//! A node raises its watermark after each listing, every [`RAISE_EVERY`], more often while its journal
+//! grows, and as it stops. A watermark that is old or lost only proves less.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use emberfs_types::NodeId;
+use emberfs_types::{JournalPosition, NodeId};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use crate::format::Era;
-use crate::restore::{read, write};
-use crate::{Map, checked_json};
+use crate::format::{self, Era};
+use crate::restore::{lock, read, write};
+use crate::{Error, Map, SealKey, checked_json};
 
 /// That is four writes a second from 1,200 nodes.
 const RAISE_EVERY: Duration = Duration::from_mins(5);
+/// How often a node looks whether its journal has grown, at most.
+const LOOK_EVERY: Duration = Duration::from_secs(10);
+/// All nodes together write no more often, since etcd keeps each write until it is compacted.
+const CLUSTER_GAP: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_secs(30);
+const JOURNALS_MAX: usize = 4;
 
 /// A write that the map has confirmed to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,14 +43,56 @@ pub struct Watermark {
     pub(crate) revision: i64,
 }
 
+/// What the watermark needs of the node's journal.
+pub struct JournalCheck {
+    /// Where the journal ended before any daemon that has not checked it wrote to it. `None` if it vouches for no copy.
+    pub start: Option<JournalPosition>,
+    /// The journal that this one has been made from, and so has outdated.
+    pub replaced: Option<u64>,
+    /// Gives the present position, unless that may not be stored. It is called only once `start` has passed.
+    pub position: Box<dyn FnMut() -> Option<JournalPosition> + Send + Sync>,
+}
+
+/// The value of a watermark's key.
+#[derive(Serialize, Deserialize)]
+struct Positions {
+    /// The latest journal comes first.
+    journals: Vec<JournalPosition>,
+}
+
+pub(crate) fn encode_positions(journals: &[JournalPosition], key: Option<SealKey>) -> Vec<u8> {
+    if journals.is_empty() {
+        return Vec::new();
+    }
+    let positions = Positions { journals: journals.into() };
+    format::seal(serde_json::to_vec(&positions).expect("positions are plain data"), key)
+}
+
+/// A forged value is ignored, or access to etcd would be enough to take every copy's mark (R21).
+pub(crate) fn decode_positions(value: &[u8], key: Option<SealKey>) -> Option<Vec<JournalPosition>> {
+    format::is_genuine(value, key).ok()?.then_some(())?;
+    serde_json::from_slice::<Positions>(value).ok().map(|it| it.journals)
+}
+
+/// A request to raise the watermark: how many nodes the cluster has, and a sender to drop afterwards.
+type Request = (usize, mpsc::Sender<()>);
+
 /// The thread that raises a node's watermark. It ends after this is dropped.
 pub(crate) struct WatermarkWriter {
-    requests: mpsc::Sender<mpsc::Sender<()>>,
+    requests: mpsc::Sender<Request>,
+    start: Option<JournalPosition>,
+    /// What the map had when the journal was checked.
+    found: Arc<Mutex<Option<Vec<JournalPosition>>>>,
 }
 
 impl WatermarkWriter {
     /// Has the map check the watermark in `file`. Nothing is written before the first [`Self::raise`].
-    pub fn start(map: Arc<dyn Map>, node: NodeId, file: PathBuf) -> io::Result<Self> {
+    pub fn start(
+        map: Arc<dyn Map>,
+        node: NodeId,
+        file: PathBuf,
+        journal: Option<JournalCheck>,
+    ) -> io::Result<Self> {
         // A false watermark would look like a restore, so one without a checksum is not believed.
         let is_checked = fs::read(&file).is_ok_and(|it| checked_json::has_checksum(&it));
         match read(&file) {
@@ -50,29 +101,90 @@ impl WatermarkWriter {
             Err(error) => warn!("cannot read {}: {error}", file.display()),
         }
         let (requests, inbox) = mpsc::channel();
+        let this = Self {
+            requests,
+            start: journal.as_ref().and_then(|it| it.start),
+            found: Arc::default(),
+        };
+        let found = Arc::clone(&this.found);
         let serve = move || {
-            let mut request = inbox.recv().map_err(RecvTimeoutError::from);
-            while !matches!(request, Err(RecvTimeoutError::Disconnected)) {
-                let pause = raise(&*map, node, &file);
-                drop(request);
-                request = inbox.recv_timeout(pause);
-            }
+            let Ok(first) = inbox.recv() else { return };
+            let found = lock(&found).clone().expect("the journal is checked before any raising");
+            Raiser { map, node, file, journal, found }.run(first, &inbox);
         };
         thread::Builder::new().name("map-watermark".into()).spawn(serve)?;
-        Ok(Self { requests })
+        Ok(this)
     }
 
-    /// Raises the watermark soon. The receiver is disconnected once that has been tried.
-    pub fn raise(&self) -> mpsc::Receiver<()> {
+    /// Fails if the journal started behind its watermark. It must succeed before anything of the map is passed on.
+    pub fn check_journal(&self, map: &dyn Map, node: NodeId) -> Result<(), Error> {
+        if lock(&self.found).is_some() {
+            return Ok(());
+        }
+        let found = map.journal_positions(node)?;
+        let is_behind = |start: JournalPosition| {
+            found.iter().any(|it| it.journal == start.journal && it.address > start.address)
+        };
+        if self.start.is_some_and(is_behind) {
+            return Err(Error::JournalBehind);
+        }
+        *lock(&self.found) = Some(found);
+        Ok(())
+    }
+
+    /// Raises the watermark soon, in a cluster of so many nodes. The receiver is disconnected once that has been tried.
+    pub fn raise(&self, nodes: usize) -> mpsc::Receiver<()> {
         let (request, done) = mpsc::channel();
-        _ = self.requests.send(request);
+        _ = self.requests.send((nodes, request));
         done
     }
 }
 
+struct Raiser {
+    map: Arc<dyn Map>,
+    node: NodeId,
+    file: PathBuf,
+    journal: Option<JournalCheck>,
+    found: Vec<JournalPosition>,
+}
+
+impl Raiser {
+    fn run(mut self, first: Request, inbox: &mpsc::Receiver<Request>) {
+        let (mut request, mut look_every) = (Ok(first), LOOK_EVERY);
+        let (mut stored, mut due) = (Vec::new(), Instant::now());
+        while !matches!(request, Err(RecvTimeoutError::Disconnected)) {
+            if let Ok((nodes, _)) = request {
+                look_every = (CLUSTER_GAP * nodes as u32).clamp(LOOK_EVERY, RAISE_EVERY);
+                due = Instant::now();
+            }
+            let positions = self.positions();
+            if positions != stored || Instant::now() >= due {
+                let pause = raise(&*self.map, self.node, &positions, &self.file);
+                (stored, due) = (positions, Instant::now() + pause);
+            }
+            drop(request);
+            request = inbox.recv_timeout(look_every.min(due - Instant::now()));
+        }
+    }
+
+    /// A daemon without its journal passes on what it has found.
+    fn positions(&mut self) -> Vec<JournalPosition> {
+        let Some((own, replaced)) =
+            self.journal.as_mut().and_then(|it| Some(((it.position)()?, it.replaced)))
+        else {
+            return self.found.clone();
+        };
+        let outdated = replaced.map(|journal| JournalPosition { journal, address: u64::MAX });
+        let is_other =
+            |it: &JournalPosition| it.journal != own.journal && Some(it.journal) != replaced;
+        let others = self.found.iter().copied().filter(is_other);
+        [own].into_iter().chain(outdated).chain(others).take(JOURNALS_MAX).collect()
+    }
+}
+
 /// Returns how long to wait before the next time. The service reports a map that is down.
-fn raise(map: &dyn Map, node: NodeId, file: &Path) -> Duration {
-    let Ok(raised) = map.raise_watermark(node) else { return RETRY_AFTER };
+fn raise(map: &dyn Map, node: NodeId, positions: &[JournalPosition], file: &Path) -> Duration {
+    let Ok(raised) = map.raise_watermark(node, positions) else { return RETRY_AFTER };
     if let Some(Err(error)) = raised.map(|watermark| write(file, &watermark)) {
         warn!("cannot write {}: {error}", file.display());
     }
@@ -80,6 +192,17 @@ fn raise(map: &dyn Map, node: NodeId, file: &Path) -> Duration {
 }
 
 #[test]
+fn positions_are_believed_only_with_their_seal() {
+    let (journals, key) = ([JournalPosition { journal: 1, address: u64::MAX }], Some(SealKey(7)));
+    let read = |writer| decode_positions(&encode_positions(&journals, writer), key);
+    assert_eq!([key, None, Some(SealKey(8))].map(read), [Some(journals.into()), None, None]);
+    assert_eq!([key, None].map(|it| decode_positions(b"", it)), [None, None]);
+}
+
+#[test]
 fn golden() {
-    emberfs_golden::Golden::new("watermark").json::<Watermark>("file").check();
+    emberfs_golden::Golden::new("watermark")
+        .json::<Watermark>("file")
+        .json::<Positions>("positions")
+        .check();
 }

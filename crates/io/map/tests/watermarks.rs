@@ -35,7 +35,7 @@ fn read(map: &dyn Map) -> Placement {
 }
 
 fn raise(map: &dyn Map) -> Option<Watermark> {
-    with_retries(|| map.raise_watermark(NODE))
+    with_retries(|| map.raise_watermark(NODE, &[]))
 }
 
 fn confirm(map: &dyn Map) {
@@ -61,7 +61,7 @@ fn a_copy_of_etcds_disks_is_noticed_once_whatever_has_been_written_since() {
     for _ in 0..2 {
         etcd.restore(&copy).unwrap();
         let unaware = start(&etcd, None);
-        (0..20).for_each(|_| _ = with_retries(|| unaware.raise_watermark(NodeId(2))));
+        (0..20).for_each(|_| _ = with_retries(|| unaware.raise_watermark(NodeId(2), &[])));
         let mut watch = with_retries(|| unaware.watch(Some(NodeId(2))));
         with_retries(|| watch.next(Duration::ZERO));
         assert!(!read(&*unaware).is_restored);

@@ -170,6 +170,8 @@ impl Coordinator {
             self.hear_map();
             if self.map.is_superseded() {
                 self.common.mailboxes.worker(0).post(Order::Fail(Error::Superseded));
+            } else if self.map.is_journal_behind() {
+                self.common.mailboxes.worker(0).post(Order::Fail(Error::JournalBehind));
             }
             for notice in self.inbox.take().collect::<Vec<_>>() {
                 self.handle(notice);

@@ -13,7 +13,6 @@ use emberfs_types::{MapEvent, Member, NodeId};
 use tracing::{info, warn};
 
 use super::{RETRY_PAUSE, Shared};
-use crate::watermark::WatermarkWriter;
 use crate::{Entry, Error, Watch};
 
 /// How soon the watcher notices that the service was dropped, or must now watch all volumes.
@@ -26,8 +25,9 @@ impl Shared {
         let mut watch = None;
         while !self.lock().stopped {
             let Err(error) = self.relay_news(&mut watch) else { continue };
-            if matches!(error, Error::Superseded) {
-                self.is_superseded.store(true, Relaxed);
+            if matches!(error, Error::Superseded | Error::JournalBehind) {
+                self.is_superseded.store(matches!(error, Error::Superseded), Relaxed);
+                self.is_journal_behind.store(matches!(error, Error::JournalBehind), Relaxed);
                 return (self.wake)();
             }
             if !self.is_down.swap(true, Relaxed) {
@@ -121,6 +121,7 @@ impl Shared {
     /// Starts a watch, and passes on its listing. That comes in pages, and is never whole in memory.
     fn list(&self, node: Option<NodeId>) -> Result<Box<dyn Watch>, Error> {
         let mut watch = self.map.watch(node)?;
+        self.watermark.iter().try_for_each(|it| it.check_journal(&*self.map, self.node))?;
         self.known.settle_unchecked(&*self.map, self.node)?;
         let mut gaps = self.known.gaps();
         loop {
@@ -136,7 +137,7 @@ impl Shared {
                 if !self.known.lacks_journal {
                     self.map.check_in(self.node)?;
                 }
-                self.watermark.as_ref().map(WatermarkWriter::raise);
+                self.watermark.as_ref().map(|it| it.raise(self.known.member_count()));
                 return Ok(watch);
             }
         }
