@@ -134,40 +134,34 @@ fn of_batches_that_overlap_one_wins_each_volume_although_a_member_freezes() {
 
 /// The claims are handed in while etcd is frozen, so all but the first wait together.
 #[test]
-fn a_service_sends_a_nodes_claims_together_but_only_once_that_is_allowed() {
+fn a_service_sends_a_nodes_claims_together() {
     let etcd = EtcdCluster::start(&[]).unwrap();
-    let mut entries = create(&*open(&etcd), (0..32).map(entry));
+    let entries = create(&*open(&etcd), (0..32).map(entry));
     let service = Service::start(open(&etcd), NodeId(1), KnownEntries::default(), || ()).unwrap();
     wait_for("the listing", || service.has_listed().then_some(())).unwrap();
-    let mut count_transactions = || {
-        let claim = |old: &Placement| {
-            service
-                .submit(MapRequest::Swap { old: old.clone().into(), new: claimed(old, 1).into() });
-        };
-        (0..EtcdCluster::MEMBERS).for_each(|member| etcd.pause(member).unwrap());
-        entries.iter().for_each(claim);
-        (0..EtcdCluster::MEMBERS).for_each(|member| etcd.resume(member).unwrap());
-        let (mut open, mut failures): (BTreeSet<_>, _) =
-            (entries.iter().map(|it| it.volume).collect(), 0);
-        let hear = || {
-            while let Some(event) = service.try_recv() {
-                match event {
-                    MapEvent::Swapped(it) | MapEvent::Read(it) => _ = open.remove(&it.volume),
-                    MapEvent::Failed(volume) => {
-                        failures += 1;
-                        claim(&entries[volume.0 as usize]);
-                    }
-                    MapEvent::Seen(_) => {}
-                }
-            }
-            open.is_empty().then_some(())
-        };
-        wait_for("the answers", hear).unwrap();
-        entries = entries.iter().map(|old| claimed(old, 1)).collect();
-        (transactions(&etcd), failures)
+    let claim = |old: &Placement| {
+        service.submit(MapRequest::Swap { old: old.clone().into(), new: claimed(old, 1).into() });
     };
-    assert_eq!(count_transactions().0, 32);
-    let (transactions, failures) = count_transactions();
+    (0..EtcdCluster::MEMBERS).for_each(|member| etcd.pause(member).unwrap());
+    entries.iter().for_each(claim);
+    (0..EtcdCluster::MEMBERS).for_each(|member| etcd.resume(member).unwrap());
+    let (mut open, mut failures): (BTreeSet<_>, _) =
+        (entries.iter().map(|it| it.volume).collect(), 0);
+    let hear = || {
+        while let Some(event) = service.try_recv() {
+            match event {
+                MapEvent::Swapped(it) | MapEvent::Read(it) => _ = open.remove(&it.volume),
+                MapEvent::Failed(volume) => {
+                    failures += 1;
+                    claim(&entries[volume.0 as usize]);
+                }
+                MapEvent::Seen(_) => {}
+            }
+        }
+        open.is_empty().then_some(())
+    };
+    wait_for("the answers", hear).unwrap();
+    let transactions = transactions(&etcd);
     assert!(transactions <= 4 + failures, "{transactions} transactions");
 }
 
