@@ -104,6 +104,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [A restarted daemon releases its predecessor's leases](early-release.md)
 - [A catch-up costs what changed](catching-up.md)
 - [Background work that follows the size of the node](background-work.md)
+- [Thin copies: staying writable after a second fault](thin-copies.md)
 - [A node without its copies serves as a client](absent-copies.md)
 - [Retiring protocol version 1, and migrating a cluster of release 0.2](migration.md)
 - [What release 0.3 changed](release-0.3.md)

@@ -5,6 +5,7 @@
 //!
 //! - [`volume`]: commit, the volume lease, takeover, handover, and restart with any disk.
 //! - [`membership`]: replacing copies by joint consensus, under a map that may be restored.
+//! - [`thin`]: which bytes each copy can read back, while one of them holds only the new ones.
 //! - [`leases`]: file leases and the writes under them, assuming the stream that `volume` checks.
 //! - [`losses`]: an fsync over another machine's write, when that write is lost.
 //! - [`next_holders`]: a lock that is granted ahead of its commit.
@@ -26,6 +27,7 @@ pub mod membership;
 pub mod next_holders;
 mod nodes;
 pub mod revocation;
+pub mod thin;
 pub mod volume;
 
 use std::fmt::{self, Debug, Display};

@@ -6,12 +6,14 @@ use emberfs_model::leases::Leases;
 use emberfs_model::membership::Memberships;
 use emberfs_model::next_holders::NextHolders;
 use emberfs_model::revocation::Revocation;
+use emberfs_model::thin::ThinCopies;
 use emberfs_model::volume::Volume;
 
 const USAGE: &str = "\
 usage: emberfs-model commit EPOCHS WRITES FAULTS     the volume, without its lease
        emberfs-model volume EPOCHS WRITES FAULTS     the volume, with it
        emberfs-model membership NODES EPOCHS WRITES REPLACEMENTS
+       emberfs-model thin WRITES REPLACEMENTS LOSSES
        emberfs-model leases CALLS CALLS LOCAL_WRITES GRANTS TAKEOVERS
        emberfs-model locks  CALLS CALLS LOCAL_WRITES GRANTS TAKEOVERS
        emberfs-model next holders  TURNS TURNS TURNS TAKEOVERS
@@ -31,6 +33,9 @@ fn main() -> ExitCode {
         ("membership", &[nodes, epochs, writes, replacements]) => {
             Memberships { nodes, epochs, writes, replacements, restores: true, flaw: None }
                 .check(threads)
+        }
+        ("thin", &[writes, replacements, losses]) => {
+            ThinCopies { writes, replacements, losses, flaw: None, only: None }.check(threads)
         }
         ("leases" | "locks", &[first, second, local_writes, grants, takeovers]) => {
             let (calls, locks) = ([first, second], name == "locks");

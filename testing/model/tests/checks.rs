@@ -6,6 +6,7 @@ use emberfs_model::losses::{self, Losses};
 use emberfs_model::membership::{self, Memberships};
 use emberfs_model::next_holders::{self, NextHolders};
 use emberfs_model::revocation::{self, Revocation};
+use emberfs_model::thin::{self, ThinCopies};
 use emberfs_model::volume::{self, Volume};
 use emberfs_types::planted::Bug;
 
@@ -22,6 +23,8 @@ const MEMBERSHIPS: Memberships =
 const TWO_REPLACEMENTS: Memberships = Memberships { writes: 0, replacements: 2, ..MEMBERSHIPS };
 const THREE_EPOCHS: Memberships =
     Memberships { epochs: 3, writes: 0, restores: false, ..MEMBERSHIPS };
+const THIN: ThinCopies =
+    ThinCopies { writes: 2, replacements: 2, losses: 1, flaw: None, only: None };
 const ONE_HOLDER: Leases = Leases {
     calls: [3, 0],
     local_writes: 1,
@@ -85,6 +88,16 @@ fn an_epoch_has_one_primary_through_two_replacements_under_a_restored_map() {
 #[test]
 fn confirmed_records_survive_a_replacement_and_two_takeovers() {
     assert_sound(&THREE_EPOCHS.check(THREADS));
+}
+
+#[test]
+fn confirmed_writes_can_be_read_back_beside_a_thin_copy() {
+    assert_sound(&THIN.check(THREADS));
+}
+
+#[test]
+fn a_confirmed_write_survives_three_changes_of_seat_and_two_lost_disks() {
+    assert_sound(&ThinCopies { writes: 1, replacements: 3, losses: 2, ..THIN }.check(THREADS));
 }
 
 #[test]
@@ -158,6 +171,25 @@ caught! { membership::Memberships:
     catches_a_replacement_unknown_to_the_old_copies: MEMBERSHIPS, SettleUnheard => KEPT;
     catches_new_copies_that_lack_a_commit: MEMBERSHIPS, SettleBehind => KEPT;
     catches_a_commit_without_the_new_copies: MEMBERSHIPS, CommitWithoutNewCopies => KEPT;
+}
+
+/// The model of thin copies, with only one of its properties.
+const fn thin(property: &'static str) -> ThinCopies {
+    ThinCopies { only: Some(property), ..THIN }
+}
+
+caught! { thin::ThinCopies:
+    catches_a_thin_copy_without_a_write_that_only_two_had: thin(thin::KEPT), HorizonAtEnd => KEPT;
+    catches_a_write_confirmed_by_a_thin_copy_that_lacks_it: thin(thin::READABLE), HorizonAtEnd => READABLE;
+    catches_a_gap_between_a_thin_copy_and_its_owner: thin(thin::BRIDGED), HorizonWithoutOwner => BRIDGED;
+    catches_a_seat_below_the_horizon_of_a_later_thin_copy: thin(thin::KEPT), SeatBelowHorizon => KEPT;
+    catches_an_import_of_what_a_thin_copy_lacks: thin(thin::WHOLE), ExportBelowHorizon => WHOLE;
+    catches_an_owner_erased_beside_a_thin_copy: thin(thin::OWNED), ThinPassesForSound => OWNED;
+    catches_a_second_thin_copy: thin(thin::KEPT), SecondThinCopy => KEPT;
+    catches_a_thin_copy_that_serves: thin(thin::WHOLE), ThinServes => WHOLE;
+    catches_a_thin_copy_in_a_full_seat: thin(thin::KEPT), TrustAnySeat => KEPT;
+    catches_a_commit_in_the_thin_copys_site_alone: thin(thin::SPREAD), IgnoreSites => SPREAD;
+    catches_a_new_copy_unknown_in_the_thin_copys_site: thin(thin::SPREAD), ForgetSharedSite => SPREAD;
 }
 
 caught! { leases::Leases:
