@@ -8,7 +8,7 @@
 //! ```
 //!
 //! A chunk of a seeded export ends with `Body::seeded`, and has format 6 if that has a piece of a pack.
-//! `Body::doubtful` follows that, unless it is empty.
+//! `Body::doubtful` and `Body::horizon` follow that. Each part is left out if it and all later ones are empty.
 //!
 //! Every item gives the current state of some part of the snapshot, not a change to it. An export
 //! omits only what no record after `since` has touched. So an interrupted import can restart from a
@@ -53,13 +53,16 @@ pub struct Body {
     /// Set if the importer has asked for an import that can be resumed.
     #[serde(skip)]
     pub progress: Option<Progress>,
-    /// Empty unless the importer has asked for packs. It came with version 3.
+    /// Empty unless the importer has asked for packs, or is to be thin. It came with version 3.
     #[serde(skip)]
     pub seeded: Seeded,
     /// The lost rows and damaged bytes that are not known to have changed after `since`, although
     /// an import replaces them. It came with version 4.
     #[serde(skip)]
     pub doubtful: KeyRanges,
+    /// Extents with no later stamp than this may be absent. It came with version 5.
+    #[serde(skip)]
+    pub horizon: Index,
 }
 
 /// Where an export began, and how far it has come with this chunk.
@@ -147,15 +150,20 @@ impl Body {
     pub fn seal(&self, epoch_ends: Vec<Position>) -> (Chunk, u32) {
         let header = [[0; 4], self.format().to_le_bytes()].concat();
         let mut body = postcard::to_extend(self, header).expect("a vector grows");
-        let has_seeded = !self.seeded.is_empty() || !self.doubtful.is_empty();
+        let is_thin = self.horizon > Index(0);
+        let has_doubtful = !self.doubtful.is_empty() || is_thin;
+        let has_seeded = !self.seeded.is_empty() || has_doubtful;
         if !self.older.is_empty() || self.progress.is_some() || has_seeded {
             body.extend(key::encode(&(&self.older, self.progress)));
         }
         if has_seeded {
             body = postcard::to_extend(&self.seeded, body).expect("a vector grows");
         }
-        if !self.doubtful.is_empty() {
+        if has_doubtful {
             body.extend(key::encode(&self.doubtful));
+        }
+        if is_thin {
+            body.extend(key::encode(&self.horizon));
         }
         let checksum = crc_fast::crc32_iscsi(&body[4..]);
         body[..4].copy_from_slice(&checksum.to_le_bytes());
@@ -244,18 +252,11 @@ impl Body {
         if checksum != crc_fast::crc32_iscsi(rest) {
             return None;
         }
-        let (mut body, end) = postcard::take_from_bytes::<Self>(body).ok()?;
-        if !end.is_empty() {
-            let seeded;
-            ((body.older, body.progress), seeded) = postcard::take_from_bytes(end).ok()?;
-            if !seeded.is_empty() {
-                let doubtful;
-                (body.seeded, doubtful) = postcard::take_from_bytes(seeded).ok()?;
-                if !doubtful.is_empty() {
-                    body.doubtful = key::decode(doubtful).ok()?;
-                }
-            }
-        }
+        let (mut body, mut rest) = postcard::take_from_bytes::<Self>(body).ok()?;
+        (body.older, body.progress) = key::take_or_default(&mut rest).ok()?;
+        body.seeded = key::take_or_default(&mut rest).ok()?;
+        body.doubtful = key::take_or_default(&mut rest).ok()?;
+        body.horizon = key::take_or_default(&mut rest).ok()?;
         let agrees = body.snapshot == chunk.snapshot
             && body.last == chunk.last
             && body.format() == u32::from_le_bytes(*format);
@@ -363,6 +364,7 @@ mod tests {
             progress: None,
             seeded: Seeded::default(),
             doubtful: KeyRanges::default(),
+            horizon: Index(0),
         }
     }
 

@@ -3,6 +3,8 @@
 //! An extent is a window on a blob, with a checksum for each 4 KiB of the blob. An overwrite therefore
 //! splits an extent by narrowing the window, without reading it. So digestion never waits for old
 //! contents, never rewrites them, and cannot turn damaged bytes into trusted ones.
+//!
+//! In a thin copy, an old extent is *absent*: it has a row and no blob. It is neither a hole nor damage.
 
 use std::ops::Range;
 
@@ -42,7 +44,12 @@ pub struct Extent<'a> {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 enum Blob<'a> {
     Inline(&'a [u8]),
-    Stored { address: Address, len: u32 },
+    Stored {
+        address: Address,
+        len: u32,
+    },
+    /// It came with version 5.
+    Absent,
 }
 
 impl<'a> Extent<'a> {
@@ -89,6 +96,17 @@ impl<'a> Extent<'a> {
         }
     }
 
+    /// The same extent as a thin copy with this horizon has it, if that is without its bytes.
+    pub fn absent_below(&self, horizon: Index) -> Option<Extent<'static>> {
+        let Self { stamp, len, .. } = *self;
+        let absent = Extent { stamp, skip: 0, len, checksums: SmallVec::new(), blob: Blob::Absent };
+        (stamp <= horizon && !matches!(self.blob, Blob::Inline(_))).then_some(absent)
+    }
+
+    pub const fn is_absent(&self) -> bool {
+        matches!(self.blob, Blob::Absent)
+    }
+
     /// The window's bytes, if the blob is in the row and passes its checksums.
     pub fn sound_inline_bytes(&self) -> Option<&'a [u8]> {
         let Blob::Inline(blob) = self.blob else { return None };
@@ -108,8 +126,9 @@ impl<'a> Extent<'a> {
         let end = key::end_of(key)?;
         let start = end.checked_sub(extent.len.into()).ok_or(Damage::Store)?;
         let blob = extent.blob_len();
+        let checksums = if extent.is_absent() { 0 } else { blob.div_ceil(CHECKSUM_SPAN) };
         if blob > EXTENT_MAX
-            || extent.checksums.len() != blob.div_ceil(CHECKSUM_SPAN)
+            || extent.checksums.len() != checksums
             || extent.skip as usize + extent.len as usize > blob
         {
             return Err(Damage::Store);
@@ -136,7 +155,7 @@ impl<'a> Extent<'a> {
 
     pub fn address(&self) -> Option<Address> {
         match self.blob {
-            Blob::Inline(_) => None,
+            Blob::Inline(_) | Blob::Absent => None,
             Blob::Stored { address, .. } => Some(address),
         }
     }
@@ -149,7 +168,7 @@ impl<'a> Extent<'a> {
     }
 
     /// Copies the window to `into`, which is as long. Returns the parts of it that are damaged, or
-    /// `None` if it is in a pack that the view cannot reach.
+    /// `None` if it is absent, or in a pack that the view cannot reach.
     #[must_use]
     pub fn copy_to(&self, view: &impl View, into: &mut [u8]) -> Option<Vec<Range<usize>>> {
         let window = self.skip as usize..self.skip as usize + into.len();
@@ -168,6 +187,7 @@ impl<'a> Extent<'a> {
                     Some(Err(_)) => None,
                 }
             }
+            Blob::Absent => None,
         };
         let mut padded = vec![0; if checked == window { 0 } else { checked.len() }];
         let buffer = if checked == window { &mut *into } else { &mut padded };
@@ -251,6 +271,7 @@ impl<'a> Extent<'a> {
         match self.blob {
             Blob::Inline(blob) => blob.len(),
             Blob::Stored { len, .. } => len as usize,
+            Blob::Absent => self.skip as usize + self.len as usize,
         }
     }
 }

@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
 
 use emberfs_types::planted::{Bug, is_planted};
-use emberfs_types::{Damage, Index, Position, Staged, StoredCopy, VolumeId};
+use emberfs_types::{Damage, Index, Position, ResumePoint, Staged, StoredCopy, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::extent::Extent;
@@ -66,6 +66,9 @@ pub struct CopyRow {
     pub lost: LostRanges,
     /// As in [`Chunk`](emberfs_types::Chunk).
     pub epoch_ends: Vec<Position>,
+    /// The horizon that the copy will have once the import that is staged is in place.
+    #[serde(skip)]
+    pub staged_horizon: Index,
 }
 
 impl CopyRow {
@@ -78,12 +81,14 @@ impl CopyRow {
         }
     }
 
-    /// The resume point follows the rest, if there is one.
+    /// The resume point follows the rest, and then the two horizons. Each is left out if it and all
+    /// that follows are empty.
     fn decode(value: &[u8]) -> Result<Self, Damage> {
-        let (mut row, end) = postcard::take_from_bytes::<Self>(value).map_err(|_| Damage::Store)?;
-        if !end.is_empty() {
-            row.stored.resume = Some(key::decode(end)?);
-        }
+        let (mut row, mut rest) =
+            postcard::take_from_bytes::<Self>(value).map_err(|_| Damage::Store)?;
+        let resume: ResumePoint = key::take_or_default(&mut rest)?;
+        row.stored.resume = (resume != ResumePoint::default()).then_some(resume);
+        (row.stored.horizon, row.staged_horizon) = key::take_or_default(&mut rest)?;
         Ok(row)
     }
 
@@ -106,7 +111,14 @@ impl CopyRow {
     pub fn write(&mut self, batch: &mut impl Batch, volume: VolumeId) {
         self.stored.has_lost_rows = !self.lost.is_empty();
         let mut value = key::encode(self);
-        value.extend(self.stored.resume.iter().flat_map(key::encode));
+        let horizons = (self.stored.horizon, self.staged_horizon);
+        let is_thin = horizons != Default::default();
+        if self.stored.resume.is_some() || is_thin {
+            value.extend(key::encode(&self.stored.resume.unwrap_or_default()));
+        }
+        if is_thin {
+            value.extend(key::encode(&horizons));
+        }
         batch.put(&key::copy(volume), &value);
         batch.put(&key::spare_copy(volume), &value);
     }

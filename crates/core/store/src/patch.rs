@@ -66,6 +66,7 @@ pub fn damaged_parts(
                 parts
                     .extend(runs.iter().filter(|run| run.is_damaged()).map(|run| run.block(inode)));
             }
+            None if extent.is_absent() => {}
             None => parts.push(Block { inode, start: offset, end: offset + extent.len() }),
         }
         true
@@ -208,7 +209,7 @@ impl Body {
         Ok(())
     }
 
-    /// Adds the sound bytes within `keys`. Damaged or unavailable ones end one part, and the next begins
+    /// Adds the sound bytes within `keys`. Damaged, absent or unavailable ones end one part, and the next begins
     /// after them.
     fn add_extents(
         &mut self,
@@ -231,7 +232,7 @@ impl Body {
                 self.extents.push((before, std::mem::take(runs)));
             };
             let Some(found) = extent.runs(view, offset) else {
-                cold.is_any_unavailable = true;
+                cold.is_any_unavailable |= !extent.is_absent();
                 leave_out(Block { inode, start: offset, end: offset + extent.len() }, &mut runs);
                 return true;
             };

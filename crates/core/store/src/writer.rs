@@ -199,11 +199,19 @@ impl<M: Medium> Writer<M> {
             };
             let Chunk { snapshot, last, .. } = *chunk;
             let mut row = this.row(volume);
+            // Only an export from the beginning describes the old extents afresh.
+            let kept = if body.since > Index(0) { row.stored.horizon } else { Index(0) };
+            row.staged_horizon = row.staged_horizon.max(body.horizon).max(kept);
             row.stored.staged = Some(Staged::Part(snapshot.index));
             if last {
-                let staged = Some(Staged::Whole);
-                row.stored =
-                    StoredCopy { digested: snapshot, incomplete: None, staged, ..row.stored };
+                let (staged, horizon) = (Some(Staged::Whole), row.staged_horizon);
+                row.stored = StoredCopy {
+                    digested: snapshot,
+                    incomplete: None,
+                    staged,
+                    horizon,
+                    ..row.stored
+                };
                 row.epoch_ends.clone_from(&chunk.epoch_ends);
             }
             let medium = this.medium.clone();
@@ -264,6 +272,7 @@ impl<M: Medium> Writer<M> {
                     let medium = this.medium.clone();
                     let mut row = this.row(volume);
                     (row.stored.staged, row.stored.resume) = (None, None);
+                    row.staged_horizon = Index(0);
                     this.commit(medium.batch(), volume, row)?;
                     this.unstaged.remove(&volume);
                     break;
@@ -280,7 +289,8 @@ impl<M: Medium> Writer<M> {
             if let Some(Staged::Part(index)) = copy.staged
                 && this.imports.contains_key(&volume)
             {
-                let copy = StoredCopy { incomplete: Some(index), ..copy };
+                let horizon = copy.horizon.max(this.row(volume).staged_horizon);
+                let copy = StoredCopy { incomplete: Some(index), horizon, ..copy };
                 while this.take_staged_rows(volume, copy, Disposal::Unpack)? {}
             }
             Ok(())

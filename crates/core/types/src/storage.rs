@@ -138,6 +138,10 @@ pub struct StoredCopy {
     /// Set if a later import may add to the part that is staged. It is stored after the rest.
     #[serde(skip)]
     pub resume: Option<ResumePoint>,
+    /// A *thin* copy may lack the bytes that no record after this one has changed. It is zero for a
+    /// full copy. It came with version 5, and is stored after the rest.
+    #[serde(skip)]
+    pub horizon: Index,
 }
 
 impl StoredCopy {
@@ -202,8 +206,8 @@ pub enum Damage {
     /// The index cannot be read. It must be rebuilt, which shows what rows have been lost.
     #[error("the shared area is damaged")]
     Store,
-    /// The bytes are in a pack that cannot be reached now. They may well be sound, so this starts no
-    /// repair, and is neither stored nor sent.
+    /// The bytes are in a pack that cannot be reached now, or the copy is thin and never had them. That is
+    /// no damage, so it starts no repair, and is neither stored nor sent.
     #[error("a slow disk with contents of volume {0} is unavailable")]
     Unavailable(VolumeId),
 }
@@ -362,6 +366,10 @@ pub struct Wanted {
     /// lacks any of that is exported from the beginning. It is sent beside the rest.
     #[serde(skip)]
     pub resume: Option<ResumePoint>,
+    /// It is to be a thin copy with [this horizon](StoredCopy::horizon). That counts only if it starts
+    /// from nothing. It came with version 5, and is sent beside the rest.
+    #[serde(skip)]
+    pub horizon: Index,
 }
 
 /// One chunk of a snapshot transfer, about a megabyte. Chunks are imported in order, each once.

@@ -26,7 +26,7 @@ use crate::{
 #[derive(Default, Serialize, Deserialize)]
 pub struct Seeded {
     pub piece: Option<Piece>,
-    /// Further extents of the chunk's files, in order, which lie in the packs that have been sent.
+    /// Further extents of the chunk's files, in order, which lie in the packs that have been sent, or are absent.
     pub rows: Vec<(emberfs_types::InodeId, Stored)>,
 }
 
@@ -51,8 +51,8 @@ impl Seeded {
         self.rows.iter().all(|(inode, Stored { span, row })| {
             let parsed = Extent::parse(&key::extent(volume, *inode, span.end), row);
             parsed.is_ok_and(|(covered, extent)| {
-                covered == *span
-                    && extent.address().is_some_and(|it| batch.refer(it, extent.len() as u32))
+                let is_held = |address| batch.refer(address, extent.len() as u32);
+                covered == *span && (extent.is_absent() || extent.address().is_some_and(is_held))
             })
         })
     }

@@ -4,6 +4,9 @@
 //! An export visits inodes in order, and then the metadata entries. It visits only the [`logged`] inodes
 //! if it can, and otherwise walks them all. Each chunk is bounded both in bytes and in rows examined.
 //! Between chunks, only the snapshot, a cursor and a window of changed keys are kept.
+//!
+//! An export for a new thin copy sends only the rows of old extents. A thin copy refuses to export to one
+//! that needs bytes from below its horizon.
 
 mod logged;
 
@@ -77,6 +80,7 @@ impl<S: View> Exports<S> {
             snapshot,
             volume,
             since: wanted.since,
+            horizon: if wanted.since == Index(0) { wanted.horizon } else { Index(0) },
             removals_only: wanted.removals_only,
             resume: wanted.resume.filter(|_| !wanted.removals_only),
             place: Cursor::default(),
@@ -133,6 +137,8 @@ struct Export<S> {
     snapshot: S,
     volume: VolumeId,
     since: Index,
+    /// As in [`Wanted`]. It is zero unless `since` is, so absence replaces no bytes of a catching-up copy.
+    horizon: Index,
     removals_only: bool,
     /// As in [`Wanted`]. It only spares rows and bytes. Whether the importer may keep what is damaged
     /// here is still judged by `since`, which errs on the safe side.
@@ -179,9 +185,9 @@ impl Budget {
 
 impl<S: View> Export<S> {
     fn next(&mut self, mut budget: Budget, window_keys: usize) -> Result<Option<Chunk>, Damage> {
-        let CopyRow { stored: copy, lost, epoch_ends } =
+        let CopyRow { stored: copy, lost, epoch_ends, .. } =
             CopyRow::read(&self.snapshot, self.volume)?;
-        if !copy.is_readable() {
+        if !copy.is_readable() || self.since.max(self.horizon) < copy.horizon {
             return Ok(None);
         }
 
@@ -237,6 +243,7 @@ impl<S: View> Export<S> {
             unread,
             older,
             doubtful,
+            horizon: self.horizon,
             progress: self.resume.map(|point| Progress {
                 resumed: (point != ResumePoint::default()).then_some(point),
                 reached: (self.place.inode, self.place.offset),
@@ -381,9 +388,9 @@ impl<S: View> Export<S> {
             }
             place.offset = span.end;
             let is_news = extent.stamp > self.known_before(id, span.end);
-            if is_news && self.sower.as_ref().is_some_and(|it| it.has_delivered(&extent)) {
-                budget.spend_on_row(value.len());
-                budget.seeded.rows.push((id, Stored { span, row: Bytes::copy_from_slice(value) }));
+            if is_news && let Some(row) = self.row_without_bytes(&extent, value) {
+                budget.spend_on_row(row.len());
+                budget.seeded.rows.push((id, Stored { span, row }));
             } else if is_news {
                 budget.spend_on_row(extent.len() as usize);
                 extent.cold_read().inspect(|&read| budget.seeks.note(read));
@@ -397,6 +404,13 @@ impl<S: View> Export<S> {
             }
         };
         Ok((Item::File { id, row, holes, extents }, ends))
+    }
+
+    /// The importer's row for an extent whose bytes it has in a pack already, or does without.
+    fn row_without_bytes(&self, extent: &Extent<'_>, value: &[u8]) -> Option<Bytes> {
+        let is_delivered = self.sower.as_ref().is_some_and(|it| it.has_delivered(extent));
+        let delivered = is_delivered.then(|| Bytes::copy_from_slice(value));
+        delivered.or_else(|| Some(key::encode(&extent.absent_below(self.horizon)?).into()))
     }
 
     /// The next part of a directory, and whether it is the last.
