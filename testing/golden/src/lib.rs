@@ -78,7 +78,10 @@ impl Golden {
     pub fn postcard<T: Serialize + Deserialize<'static>>(mut self, label: &str) -> Self {
         let show = |value: &T| {
             let bytes = postcard::to_stdvec(value).unwrap();
-            format!("{}\t{}", hex(&bytes), ron::to_string(value).unwrap())
+            // An `Option` may grow into an enum that begins with the same two variants.
+            let meaning = ron::to_string(value).unwrap();
+            let meaning = meaning.replace("r#None", "None").replace("r#Some", "Some");
+            format!("{}\t{meaning}", hex(&bytes))
         };
         let samples = self.postcard.samples().iter().map(show).collect();
         self.add(label, samples, |old| {

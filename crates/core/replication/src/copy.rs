@@ -24,6 +24,7 @@ use crate::election::vote::Ballot;
 use crate::log::Log;
 use crate::map::MapView;
 use crate::membership::decommission::Erasure;
+use crate::membership::thin::Horizon;
 use crate::membership::versions::Members;
 use crate::message::{Condition, RecoveryState, Topic};
 use crate::repair::Repairs;
@@ -41,6 +42,7 @@ const JOURNAL_RETRY: Duration = Duration::from_millis(2);
 #[expect(clippy::struct_excessive_bools, reason = "they vary independently")]
 pub(crate) struct VolumeCopy {
     pub volume: VolumeId,
+    pub node: NodeId,
     pub members: Members,
     pub integrity: Integrity,
     /// At start the shared area held less than `integrity` says, and the copy has not caught up since.
@@ -64,6 +66,7 @@ pub(crate) struct VolumeCopy {
     pub committed: CommitIndex,
     /// Every copy has flushed this far.
     pub everywhere: Index,
+    pub horizon: Horizon,
     pub area: Area,
     /// See [`Condition::Bare`].
     pub is_bare: bool,
@@ -84,6 +87,7 @@ pub(crate) struct VolumeCopy {
 
 impl VolumeCopy {
     pub fn new(
+        node: NodeId,
         placement: Placement,
         mut journal: JournalCopy,
         stored: StoredCopy,
@@ -103,6 +107,7 @@ impl VolumeCopy {
             .max(members.current().version.epoch);
         let mut copy = Self {
             volume: placement.volume,
+            node,
             members,
             integrity,
             has_lost_store: stored.digested.index < integrity.checkpoint,
@@ -122,6 +127,7 @@ impl VolumeCopy {
             log,
             committed: CommitIndex::new(stored.digested.index),
             everywhere: Index(0),
+            horizon: Horizon::default(),
             area: Area::new(stored),
             is_bare: false,
             bare_reports: BareReports::default(),
@@ -162,6 +168,7 @@ impl VolumeCopy {
     /// Whether this copy needs heartbeats between this node and `node`.
     pub fn is_concerned_with(&self, cx: &Cx<'_>, node: NodeId) -> bool {
         match self.term.role() {
+            _ if self.awaits_owner(node) => true,
             Role::Leading(leading) => leading.peer(node).is_some(),
             Role::Following(following) if following.primary == node => true,
             _ if self.has_left(cx) && self.imports.joining.is_none() => self.is_asking(node),
@@ -172,6 +179,8 @@ impl VolumeCopy {
     pub fn condition(&self) -> Condition {
         if !self.area.is_readable() {
             Condition::Incomplete
+        } else if self.is_thin() {
+            Condition::Thin
         } else if self.is_bare {
             Condition::Bare
         } else if self.repairs.is_needed() {
@@ -193,6 +202,7 @@ impl VolumeCopy {
     pub fn advance(&mut self, cx: &mut Cx<'_>) {
         self.note_caught_up(cx);
         self.credit_checkpoint(cx);
+        self.commit_to_horizon();
         self.drop_unwritten(cx);
         self.saw_creation = self.saw_creation
             && self.recovery != RecoveryState::CaughtUp
@@ -274,6 +284,11 @@ impl VolumeCopy {
                 fetch.wanted.resume = Some(point);
                 self.handle_fetch(cx, from, &fetch, Some(known));
             }
+            Topic::FetchThin(mut fetch, point, horizon) => {
+                (fetch.wanted.resume, fetch.wanted.horizon) = (Some(point), horizon);
+                self.handle_fetch(cx, from, &fetch, None);
+            }
+            Topic::Invitation(epoch, horizon) => self.handle_invitation(cx, from, epoch, horizon),
             Topic::SnapshotChunk(part) if self.is_abandoned(part.chunk.snapshot) => {
                 self.imports.handle_refusal(cx.now, part.transfer);
             }

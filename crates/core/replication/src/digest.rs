@@ -36,6 +36,8 @@ pub(crate) struct Area {
     /// As in [`StoredCopy`], once the jobs that have been handed out are done.
     pub incomplete: Option<Index>,
     pub staged: Option<Staged>,
+    /// As in [`StoredCopy`], by the latest import that has ended.
+    pub horizon: Index,
     /// As in [`StoredCopy`], by the latest report. The staged part is kept for as long as this is set.
     pub resume: Option<ResumePoint>,
     /// This copy's share of the history that the node keeps in memory.
@@ -54,6 +56,7 @@ impl Area {
             durable: index,
             incomplete,
             staged,
+            horizon: stored.horizon,
             resume,
             history: 0,
             due: None,

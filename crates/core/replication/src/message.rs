@@ -113,6 +113,11 @@ pub(crate) enum Topic {
     Unfinished(crate::Rebuild),
     /// The primary's reply if it has no use for that copy. It came with version 3.
     Unwanted,
+    /// The primary of this epoch has the receiver join with this horizon, which is zero for a full copy.
+    /// It came with version 5.
+    Invitation(Epoch, Index),
+    /// A [`Self::FetchFrom`] with its [`Wanted::horizon`]. It came with version 5.
+    FetchThin(Box<Fetch>, ResumePoint, Index),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -231,11 +236,14 @@ pub(crate) enum Condition {
     /// The copy cannot be read until a snapshot has been installed (R14).
     Incomplete = 0,
     /// Some blocks or rows are waiting for repair.
-    Damaged = 2,
-    Sound = 3,
+    Damaged = 3,
+    Sound = 4,
     /// Some of the copy's packs cannot be reached. Its log and its rows are whole, so it votes and
     /// acknowledges like any other, but it leads only if no better copy can. It came with version 3, as packs did.
-    Bare = 1,
+    Bare = 2,
+    /// The copy lacks old bytes, or has a seat in which it may. It votes and acknowledges, but never
+    /// serves. It came with version 5.
+    Thin = 1,
 }
 
 /// Whether a copy is known to hold everything that it has ever acknowledged (R13).

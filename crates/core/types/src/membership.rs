@@ -29,8 +29,23 @@ pub struct JointConfig {
     pub incoming: NodeId,
 }
 
+/// The seat of an absent copy, while a *thin* copy has it. That has every row of the volume, and only
+/// the bytes that were written after its horizon. It came with version 5.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ThinSeat {
+    /// The node that holds the thin copy.
+    pub node: NodeId,
+    /// The node of the absent copy, which is kept.
+    pub owner: NodeId,
+    /// The end of a change that the owner and both full copies have flushed.
+    pub horizon: Position,
+    /// The member that is in the thin copy's site or rack, if any is.
+    pub neighbour: Option<NodeId>,
+}
+
 /// The nodes that vote in a volume's quorums.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredMembership", into = "StoredMembership")]
 pub struct Membership {
     /// The version of this membership.
     pub version: MembershipVersion,
@@ -39,9 +54,77 @@ pub struct Membership {
     pub copies: Vec<NodeId>,
     /// While this is set, a decision needs a majority of the old copies and a majority of the new.
     pub joint: Option<JointConfig>,
+    /// The seats of thin copies. There are two only while one of them replaces the other. The map does
+    /// not know them.
+    pub thin: Vec<ThinSeat>,
+}
+
+/// A [`Membership`] as it is stored and sent. Version 1 has frozen these fields.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Membership")]
+pub struct StoredMembership {
+    version: MembershipVersion,
+    copies: Vec<NodeId>,
+    joint: StoredJoint,
+}
+
+/// The first two variants are encoded as an `Option` is.
+#[derive(Serialize, Deserialize)]
+enum StoredJoint {
+    None,
+    Some(JointConfig),
+    /// It came with version 5.
+    Thin(Option<JointConfig>, Vec<ThinSeat>),
+}
+
+impl From<Membership> for StoredMembership {
+    fn from(Membership { version, copies, joint, thin }: Membership) -> Self {
+        let joint = match joint {
+            _ if !thin.is_empty() => StoredJoint::Thin(joint, thin),
+            Some(joint) => StoredJoint::Some(joint),
+            None => StoredJoint::None,
+        };
+        Self { version, copies, joint }
+    }
+}
+
+impl From<StoredMembership> for Membership {
+    fn from(StoredMembership { version, copies, joint }: StoredMembership) -> Self {
+        let (joint, thin) = match joint {
+            StoredJoint::None => (None, Vec::new()),
+            StoredJoint::Some(joint) => (Some(joint), Vec::new()),
+            StoredJoint::Thin(joint, thin) => (joint, thin),
+        };
+        Self { version, copies, joint, thin }
+    }
 }
 
 impl Membership {
+    /// A membership in which no copy is thin, or is being replaced.
+    pub const fn new(version: MembershipVersion, copies: Vec<NodeId>) -> Self {
+        Self { version, copies, joint: None, thin: Vec::new() }
+    }
+
+    /// A node's seat, if it is thin.
+    pub fn thin_seat_of(&self, node: NodeId) -> Option<&ThinSeat> {
+        self.thin.iter().find(|seat| seat.node == node)
+    }
+
+    /// Whether a thin copy has this node's seat.
+    pub fn is_owner(&self, node: NodeId) -> bool {
+        self.thin.iter().any(|seat| seat.owner == node)
+    }
+
+    /// The thin seats that a later membership with these copies inherits. A neighbour's successor is
+    /// taken to be in the same site.
+    pub fn thin_among(&self, copies: &[NodeId]) -> Vec<ThinSeat> {
+        let successor = |node| self.joint.filter(|it| it.outgoing == node).map(|it| it.incoming);
+        let staying =
+            |node| [node].into_iter().chain(successor(node)).find(|it| copies.contains(it));
+        let kept = self.thin.iter().filter(|seat| copies.contains(&seat.node));
+        kept.map(|&seat| ThinSeat { neighbour: seat.neighbour.and_then(staying), ..seat }).collect()
+    }
+
     /// Whether the volume has been removed.
     pub fn is_removed(&self) -> bool {
         self.copies.is_empty()
@@ -68,7 +151,7 @@ impl Membership {
 
 impl From<&Placement> for Membership {
     fn from(placement: &Placement) -> Self {
-        Self { version: placement.version, copies: placement.copies.clone(), joint: None }
+        Self::new(placement.version, placement.copies.clone())
     }
 }
 

@@ -45,7 +45,7 @@ pub enum Flaw {
     ExportBelowHorizon,
     /// A thin copy passes for a sound one when a former member asks whether it may erase its copy.
     ThinPassesForSound,
-    /// A second seat is lent.
+    /// A seat is lent although another member is thin.
     SecondThinCopy,
     /// A thin copy that has won an election serves the volume.
     ThinServes,
@@ -175,7 +175,7 @@ impl Model for ThinCopies {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Step>) {
-        actions.extend([Step::Write, Step::RaiseHorizon, Step::Seat, Step::Cancel]);
+        actions.extend([Step::Write, Step::RaiseHorizon, Step::Seat, Step::FillIn, Step::Cancel]);
         for node in 0..NODES {
             actions.extend([Step::Elect(node), Step::Erase(node), Step::Commit(node)]);
             actions.push(Step::CommitWithout(node));

@@ -32,6 +32,8 @@ pub enum Step {
     Lend(usize, usize, Index),
     /// The new copy gets its seat.
     Seat,
+    /// The thin seat becomes a full one.
+    FillIn,
     /// The replacement is abandoned.
     Cancel,
     /// A former member asks whether it may erase its copy, and does.
@@ -87,6 +89,10 @@ impl ThinCopies {
                 self.begin(state, Replacement { outgoing, incoming, loan })?;
             }
             Step::Seat => self.seat(state)?,
+            Step::FillIn => {
+                (self.is_serving(state) && state.replacement.is_none()).then_some(())?;
+                (state.loan, state.neighbours) = Default::default();
+            }
             Step::Cancel => state.replacement = None,
             Step::Erase(node) => {
                 let is_sound = |member: usize| {
@@ -153,7 +159,8 @@ impl ThinCopies {
 
         let readers = state.members.iter().filter(|&node| state.disks[node].bytes & new == new);
         let readers = readers.fold(Nodes::default(), Nodes::with);
-        let owner = state.owner().filter(|&node| !state.disks[node].is_lost);
+        let owner =
+            state.owner().filter(|&node| !state.disks[node].is_lost && !state.is_thin(node));
         if readers.iter().count() < 2 {
             state.broken = Some(READABLE);
         } else if owner.is_some_and(|owner| !state.can_lose_any(state.members.with(owner))) {
@@ -208,7 +215,9 @@ impl ThinCopies {
         let has_caught_up =
             |set: Nodes| set.median(|node| self.acknowledged(state, node)) >= state.committed;
         let horizon = if self.has(Flaw::SeatBelowHorizon) { 0 } else { state.horizon };
+        let has_two_full = members.without(incoming).iter().all(|node| !state.is_thin(node));
         let is_fit = !state.disks[incoming].is_lost
+            && (loan.is_none() || has_two_full || self.has(Flaw::SecondThinCopy))
             && !self.is_too_thin(state, incoming)
             && state.disks[incoming].end >= horizon;
         (is_fit && has_caught_up(state.members) && has_caught_up(members)).then_some(())?;

@@ -31,7 +31,10 @@ pub(crate) struct Following {
     /// that an earlier incarnation acknowledged lies before this index, so the replica has caught
     /// up once it has flushed that far (R13).
     goal: Option<Index>,
-    has_membership: bool,
+    /// Whether the primary has sent the membership that this copy has.
+    pub has_membership: bool,
+    /// The horizon with which the primary has this copy join, if it has named one.
+    pub invitation: Option<Index>,
     /// The round of the latest `Append` that matched.
     round: Option<u32>,
     /// The last acknowledgement sent, unless the primary has asked for another.
@@ -92,6 +95,7 @@ impl VolumeCopy {
             committed_elsewhere: Index(0),
             goal: None,
             has_membership: false,
+            invitation: None,
             round: None,
             reported: None,
         });
@@ -116,7 +120,7 @@ impl VolumeCopy {
             self.recovery = RecoveryState::Recovering;
             return self.step_down(cx);
         }
-        let irrevocable = self.irrevocable();
+        let (irrevocable, is_too_thin) = (self.irrevocable(), self.is_too_thin());
         let Some(following) = self.term.following_mut() else { return };
         if let Some(update) = &append.update {
             following.has_membership = true;
@@ -127,10 +131,11 @@ impl VolumeCopy {
 
         // Every primary has all committed records, so those match even if they are no longer in
         // memory.
-        if previous.index > self.committed.get() && !self.log.holds(previous) {
+        let connects = previous.index <= self.committed.get() || self.log.holds(previous);
+        if !connects || is_too_thin {
             if append.is_oldest && is_planted(Bug::KeepCacheOnRejoin) {
                 self.skip_to(cx, previous);
-            } else if append.is_oldest {
+            } else if append.is_oldest && !connects {
                 self.imports.fall_behind(previous.index);
             }
             let hint = self.log.last_within(previous).unwrap_or(self.log.base());
@@ -160,7 +165,7 @@ impl VolumeCopy {
             following.reported = None;
         }
         self.committed.advance(append.committed.min(following.matched), &self.log);
-        self.everywhere = append.everywhere;
+        self.note_everywhere(append.everywhere);
     }
 
     /// [`Bug::KeepCacheOnRejoin`]: carries on as if the missed records had changed nothing.

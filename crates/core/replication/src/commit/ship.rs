@@ -64,6 +64,8 @@ pub(crate) struct Stream<'a> {
     pub membership: &'a Membership,
     pub unclean_elections: &'a [Position],
     pub lineage: &'a [EpochId],
+    /// As in [`Topic::Invitation`], for the replica at hand.
+    pub invitation: Option<Index>,
 }
 
 /// The primary's view of one replica.
@@ -96,6 +98,8 @@ pub(crate) struct Peer {
     committed: Index,
     sent: Index,
     round: u32,
+    /// Acknowledgements of earlier rounds are from a copy that may have been erased since.
+    first_round: u32,
     /// False while the primary searches for the last position that both logs share.
     is_streaming: bool,
     /// When the replica last answered, and when its flushed index last advanced.
@@ -130,6 +134,7 @@ impl Peer {
             committed: Index(0),
             sent: last,
             round: 0,
+            first_round: 0,
             is_streaming: false,
             answered: Instant(0),
             progressed: Instant(0),
@@ -142,12 +147,22 @@ impl Peer {
         }
     }
 
+    /// A peer that may have been one before, in the rounds before this one.
+    pub const fn rejoining_at(self, round: u32) -> Self {
+        Self { round, first_round: round, ..self }
+    }
+
+    pub const fn round(&self) -> u32 {
+        self.round
+    }
+
     pub fn restart(&mut self, last: Index, now: Instant) {
         let fresh = Self::new(self.node, last, now);
         *self = Self {
             promised: self.promised,
             confirmed: self.confirmed,
             round: self.round + 1,
+            first_round: self.first_round,
             ..fresh
         };
     }
@@ -188,7 +203,7 @@ impl Peer {
         self.unanswered.is_none_or(|since| now - since < UNANSWERED_MAX)
     }
 
-    /// Whether it could take over at once: it is well, it keeps up, and its copy can be read.
+    /// Whether it is well, it keeps up, and its copy can be read. Unless it is thin, it could take over at once.
     pub fn is_in_sync(&self, cx: &Cx<'_>) -> bool {
         !self.is_degraded
             && !matches!(self.condition, Some(Condition::Incomplete | Condition::Bare))
@@ -217,7 +232,7 @@ impl Peer {
     }
 
     pub fn handle_ack(&mut self, now: Instant, log: &Log, ack: &Ack) {
-        if ack.flushed > log.last().index {
+        if ack.flushed > log.last().index || ack.round < self.first_round {
             return;
         }
         (self.answered, self.unanswered) = (now, None);
@@ -290,8 +305,13 @@ impl Peer {
 
         // A replica reports only once that it has been repaired, and that message may be lost, so
         // keep probing it.
+        let is_mended = self.condition == Some(Condition::Sound)
+            || stream
+                .membership
+                .thin_seat_of(self.node)
+                .is_some_and(|_| self.condition == Some(Condition::Thin));
         let is_settled = self.is_streaming
-            && self.condition == Some(Condition::Sound)
+            && is_mended
             && !self.owes_reply
             && !self.needs_membership(stream)
             && self.flushed == last;
@@ -339,6 +359,9 @@ impl Peer {
         self.sent = records.last().map_or(self.sent, |record| record.position.index);
         self.probe_at = cx.now + self.probe_wait;
         self.unanswered.get_or_insert(cx.now);
+        if let Some(horizon) = stream.invitation {
+            cx.send(self.node, stream.volume, Topic::Invitation(stream.epoch, horizon));
+        }
         let append = Append {
             epoch: stream.epoch,
             round: self.round,

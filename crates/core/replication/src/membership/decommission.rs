@@ -148,6 +148,7 @@ impl VolumeCopy {
             } else if may_lack || has_missed_loss {
                 DecommissionReply::Keep
             } else if self.condition() == Condition::Sound
+            && self.members.current().thin.is_empty()
             // Only a forged entry of the map can have left the volume with fewer copies.
             && self.others(cx.config.node).collect::<BTreeSet<_>>().len() >= 2
             && replicas.all(|it| is_fit(cx, it, Condition::Sound) && it.flushed >= request.holds)

@@ -4,4 +4,5 @@ mod consult;
 pub(crate) mod decommission;
 pub(crate) mod lineage;
 pub(crate) mod replace;
+pub(crate) mod thin;
 pub(crate) mod versions;

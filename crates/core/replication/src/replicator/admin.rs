@@ -69,6 +69,7 @@ impl<J: Journal> Replicator<J> {
             };
             let fit = leading.peers.iter().filter(|it| {
                 it.is_trusted
+                    && !leading.is_thin(it.node)
                     && !self.cx.is_leaving(it.node)
                     && (keeps_up(it) || is_only_slow(it))
                     && Some(it.node) != leading.consultant()
@@ -114,7 +115,37 @@ impl<J: Journal> Replicator<J> {
     ) -> Result<(), Refusal> {
         self.cx.set_time(now);
         let copy = self.copies.mark_dirty(volume).filter(|copy| copy.serving().is_some());
-        copy.ok_or(Refusal::NotPrimary)?.begin_replacement(&mut self.cx, leaving, joining, false)
+        copy.ok_or(Refusal::NotPrimary)?.begin_replacement(
+            &mut self.cx,
+            leaving,
+            joining,
+            false,
+            None,
+        )
+    }
+
+    /// As [`Self::replace_copy`], but `joining` gets a thin copy, and `leaving` keeps its own. If `leaving` is
+    /// thin, its owner stays the same. `neighbour` is the member that may fail together with `joining`.
+    ///
+    /// The owner gets its seat back, or another node gets it for good, by [`Self::replace_copy`].
+    pub fn lend_seat(
+        &mut self,
+        now: Instant,
+        volume: VolumeId,
+        leaving: NodeId,
+        joining: NodeId,
+        neighbour: Option<NodeId>,
+    ) -> Result<(), Refusal> {
+        self.cx.set_time(now);
+        let copy = self.copies.mark_dirty(volume).filter(|copy| copy.serving().is_some());
+        copy.ok_or(Refusal::NotPrimary)?.lend_seat(&mut self.cx, leaving, joining, neighbour)
+    }
+
+    /// Has the volume's thin copy, if it has one, become a full one. It confirms no write meanwhile.
+    pub fn fill_in(&mut self, now: Instant, volume: VolumeId) -> Result<(), Refusal> {
+        self.cx.set_time(now);
+        let copy = self.copies.mark_dirty(volume).filter(|copy| copy.serving().is_some());
+        copy.ok_or(Refusal::NotPrimary)?.fill_in(&self.cx)
     }
 
     /// Abandons [`Self::replace_copy`], unless `joining` counts toward a quorum already.

@@ -160,10 +160,11 @@ impl<J: Journal> Replicator<J> {
     }
 
     pub(super) fn add_copy(&mut self, placement: Placement) {
-        let volume = placement.volume;
+        let (node, volume) = (self.cx.config.node, placement.volume);
         let journaled = self.journaled.remove(&volume).unwrap_or_default();
         let stored = self.stored.remove(&volume).unwrap_or_default();
-        let mut copy = VolumeCopy::new(placement, journaled, stored, self.started, self.cx.now);
+        let mut copy =
+            VolumeCopy::new(node, placement, journaled, stored, self.started, self.cx.now);
         copy.is_bare = self.bare.remove(&volume).unwrap_or_default();
         copy.link_up(&mut self.cx);
         self.copies.all.insert(volume, copy);

@@ -126,7 +126,7 @@ impl<J: Journal> Replicator<J> {
         };
         ranges.truncate(HINTS_MAX);
         for peer in &leading.peers {
-            if peer.is_in_sync(&self.cx) {
+            if peer.is_in_sync(&self.cx) && !leading.is_thin(peer.node) {
                 self.cx.send(peer.node, volume, Topic::Warm(ranges.clone()));
             }
         }

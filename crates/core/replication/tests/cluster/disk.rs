@@ -147,6 +147,7 @@ pub struct Contents {
     /// The files that an import or the last inspection found damaged.
     suspects: BTreeSet<InodeId>,
     staged_batches: VecDeque<StagedRows>,
+    staged_horizon: Index,
     is_refusing: bool,
     /// The latest import brought the changes after this record.
     pub imported_since: Index,
@@ -161,6 +162,8 @@ struct Header {
     is_first: bool,
     is_resumable: bool,
     resumed: Option<ResumePoint>,
+    /// Set unless the export begins after some record.
+    horizon: Option<Index>,
 }
 
 /// Every file is one block.
@@ -195,7 +198,7 @@ impl Contents {
     fn read_patch(&self, request: &[u8]) -> Patch {
         assert!(self.stored.is_readable(), "reading a patch from an unreadable copy");
         let mut files: Vec<InodeId> = postcard::from_bytes(request).unwrap();
-        files.retain(|file| !self.damaged.contains(file));
+        files.retain(|file| !self.damaged.contains(file) && file.0 > self.stored.horizon.0);
         let body = if files.is_empty() { Vec::new() } else { postcard::to_stdvec(&files).unwrap() };
         Patch { snapshot: self.stored.digested, body: body.into() }
     }
@@ -210,7 +213,9 @@ impl Contents {
                 self.unpack(staged_rows);
             }
         }
-        self.stored.staged.take_if(|_| self.staged_batches.is_empty());
+        if self.stored.staged.take_if(|_| self.staged_batches.is_empty()).is_some() {
+            self.staged_horizon = Index(0);
+        }
         self.stored
     }
 
@@ -223,6 +228,7 @@ impl Contents {
             panic!("nothing to forfeit for")
         };
         self.stored.incomplete = Some(index);
+        self.stored.horizon = self.stored.horizon.max(self.staged_horizon);
         for staged_rows in std::mem::take(&mut self.staged_batches) {
             self.unpack(staged_rows);
         }
@@ -241,8 +247,8 @@ pub struct FakeStore {
     /// The bare copies, each with the last record whose contents it cannot reach.
     pub bare: BTreeMap<VolumeId, Index>,
     pub are_patch_flushes_hung: bool,
-    /// Each with whether it has made no chunk yet.
-    exports: BTreeMap<ExportId, (VolumeId, Contents, Wanted, bool)>,
+    /// Each with how far its chunks have come, once it has made one.
+    exports: BTreeMap<ExportId, (VolumeId, Contents, Wanted, Option<usize>)>,
 }
 
 impl FakeStore {
@@ -279,7 +285,7 @@ impl FakeStore {
             StoreJob::BeginExport(id, volume, wanted) => {
                 let snapshot = self.now.entry(volume).or_default().clone();
                 assert!(snapshot.stored.is_readable(), "exporting an unreadable copy");
-                self.exports.insert(id, (volume, snapshot, wanted, true));
+                self.exports.insert(id, (volume, snapshot, wanted, None));
                 Vec::new()
             }
             StoreJob::Export(..) | StoreJob::ReadPatch(..) if self.are_exports_hung => Vec::new(),
@@ -329,24 +335,28 @@ impl FakeStore {
     }
 
     fn export(&mut self, id: ExportId) -> Vec<StoreEvent> {
-        let (volume, snapshot, wanted, is_new) =
+        let (volume, snapshot, wanted, reached) =
             self.exports.get_mut(&id).expect("the export is open");
         let epochs = snapshot.prints.chunk_by(|a, b| a.0.epoch == b.0.epoch).rev().skip(1);
         let epoch_ends: Vec<_> = epochs.map(|prints| prints[prints.len() - 1].0).collect();
-        let is_first = std::mem::take(is_new);
+        let is_first = reached.is_none();
         let is_usable = |it: &ResumePoint| it.is_within(snapshot.stored.digested, &epoch_ends);
         let resumed = wanted.resume.filter(|it| is_first && it.batches > 0 && is_usable(it));
-        let start = resumed.map_or(wanted.since.0, |it| it.inode.0) as usize;
-        if self.bare.get(volume).is_some_and(|cold| (start as u64) < cold.0) {
+        let start = reached.unwrap_or(resumed.map_or(wanted.since.0, |it| it.inode.0) as usize);
+        let horizon = (wanted.since == Index(0)).then_some(wanted.horizon);
+        let needed_after = horizon.unwrap_or(wanted.since);
+        let is_cold = |cold: &Index| needed_after.max(Index(start as u64)) < *cold;
+        if self.bare.get(volume).is_some_and(is_cold) || needed_after < snapshot.stored.horizon {
             return vec![StoreEvent::ExportFailed(id)];
         }
         let end = snapshot.prints.len().min(start + RECORDS_PER_CHUNK);
         let last = end == snapshot.prints.len();
         let sent =
             snapshot.damaged.iter().filter(|file| (start + 1..=end).contains(&(file.0 as usize)));
+        let sent = sent.filter(|file| file.0 > needed_after.0);
         let damaged = sent.map(|&file| Damage::Block(*volume, block(file))).collect();
-        wanted.since = Index(end as u64);
-        let header = Header { is_first, is_resumable: wanted.resume.is_some(), resumed };
+        *reached = Some(end);
+        let header = Header { is_first, is_resumable: wanted.resume.is_some(), resumed, horizon };
         let rows = (start, &snapshot.prints[start..end]);
         let mut body = postcard::to_stdvec(&(header, rows)).unwrap();
         body.resize(body.len() + self.padding, 0);
@@ -398,6 +408,8 @@ impl FakeStore {
             since: chunk.snapshot.index,
         });
         copy.staged_batches.push_back(staged_rows);
+        copy.staged_horizon =
+            copy.staged_horizon.max(header.horizon.unwrap_or(copy.stored.horizon));
         for damage in &chunk.damaged {
             let Damage::Block(_, block) = damage else { unreachable!("only blocks are damaged") };
             copy.damaged.insert(block.inode);
@@ -405,8 +417,9 @@ impl FakeStore {
         }
         copy.stored.staged = part;
         if chunk.last {
-            let staged = Some(Staged::Whole);
-            copy.stored = StoredCopy { digested: chunk.snapshot, staged, ..StoredCopy::default() };
+            let (staged, horizon) = (Some(Staged::Whole), copy.staged_horizon);
+            copy.stored =
+                StoredCopy { digested: chunk.snapshot, staged, horizon, ..StoredCopy::default() };
         }
         copy.stored.has_suspect_blocks = !copy.suspects.is_empty();
         let event = StoreEvent::Imported(volume, copy.stored);

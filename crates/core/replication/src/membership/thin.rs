@@ -1,0 +1,171 @@
+//! Lends an absent copy's seat to a *thin* copy, which has every row of the volume, and only the bytes
+//! that were written after a *horizon*. It is made in minutes, and keeps the volume writable if a second copy
+//! fails. The absent copy is the seat's *owner*, and takes it back by catching up.
+//!
+//! A thin copy votes and acknowledges like any member. These invariants keep that safe:
+//!
+//! - Every copy has flushed as far as the horizon, and no new copy is seated below it. So a thin copy can read
+//!   back every write that it helps to confirm, and can bring any other copy up to date.
+//! - At most one member is thin, so every quorum has a full copy.
+//! - A thin copy never serves. If it wins an election, it ships its records and hands over.
+//! - A copy that lacks more than its seat allows takes no records until it has imported everything again.
+//! - No former member is erased while a member is thin (see [`super::decommission`]).
+
+use emberfs_types::{Epoch, Index, Membership, NodeId, Position, ThinSeat, Version};
+
+use crate::Refusal;
+use crate::commit::primary::Leading;
+use crate::context::Cx;
+use crate::copy::VolumeCopy;
+use crate::message::Condition;
+use crate::term::Role;
+
+/// The greatest horizon that a copy knows of. It outlasts a takeover, after which an absent copy cannot
+/// say what it has. Any lower one is true as well, so a restart may forget it.
+#[derive(Default)]
+pub(crate) struct Horizon(Position);
+
+impl Leading {
+    /// How far a commit may go. A thin copy and its neighbour do not commit alone while a member
+    /// elsewhere keeps up, since they could be lost together.
+    pub fn flushed_elsewhere(&self, cx: &Cx<'_>, membership: &Membership, own: Index) -> Index {
+        let limit = |seat: &ThinSeat| {
+            let neighbour = seat.neighbour?;
+            let elsewhere =
+                membership.copies.iter().filter(|it| ![seat.node, neighbour].contains(it));
+            let flushed = |&node: &NodeId| match self.peer(node) {
+                Some(peer) => peer.is_in_sync(cx).then_some(peer.flushed),
+                None => (!cx.health().is_sick()).then_some(own),
+            };
+            elsewhere.filter_map(flushed).max()
+        };
+        membership.thin.iter().filter_map(limit).min().unwrap_or(Index(u64::MAX))
+    }
+
+    /// The horizon of which a learner must be told: its own if it is to be thin, or none at all if it is
+    /// thin and must not stay so.
+    pub fn invitation_for(&self, node: NodeId) -> Option<Index> {
+        let change = self.replacement.as_ref().filter(|_| self.is_learner(node))?;
+        let must_fill = !change.is_consultation() && self.is_thin(node);
+        change.thin.map(|seat| seat.horizon.index).or(must_fill.then_some(Index(0)))
+    }
+
+    /// Whether a peer has said that it is thin, or is meant to be.
+    pub fn is_thin(&self, node: NodeId) -> bool {
+        let invited = self.replacement.as_ref().and_then(|change| change.thin);
+        invited.is_some_and(|seat| seat.node == node)
+            || self.peer(node).is_some_and(|peer| peer.condition == Some(Condition::Thin))
+    }
+}
+
+impl VolumeCopy {
+    /// Where a new thin copy would begin.
+    pub fn horizon(&self) -> Position {
+        if self.is_abandoned(self.horizon.0) { Position::default() } else { self.horizon.0 }
+    }
+
+    /// Notes how far the primary's peers have all flushed. An owner is not among them, but needs the
+    /// change log from its horizon on.
+    pub fn note_everywhere(&mut self, flushed: Index) {
+        let owed = self.members.current().thin.iter().map(|seat| seat.horizon.index);
+        self.everywhere = owed.fold(flushed, Index::min);
+        let whole = self.log.boundary_at_or_before(self.everywhere.min(self.committed.get()));
+        if whole > self.horizon().index
+            && let Some(position) = self.log.position_at(whole)
+        {
+            self.horizon = Horizon(position);
+        }
+    }
+
+    /// A thin copy exports only to one that has digested up to its horizon. This copy may have those
+    /// records without having heard of their commit.
+    pub fn commit_to_horizon(&mut self) {
+        for seat in self.members.current().thin.iter().filter(|it| self.log.holds(it.horizon)) {
+            self.committed.advance(seat.horizon.index, &self.log);
+        }
+    }
+
+    /// How much this copy may lack, unless it is no member and has not been told.
+    pub fn allowed_horizon(&self) -> Option<Index> {
+        let membership = self.members.current();
+        match self.term.role() {
+            _ if membership.copies.contains(&self.node) => {
+                Some(membership.thin_seat_of(self.node).map_or(Index(0), |it| it.horizon.index))
+            }
+            Role::Following(following) => following.invitation,
+            Role::Waiting | Role::Candidate(_) | Role::Leading(_) => None,
+        }
+    }
+
+    /// Whether it lacks more than that. It may have a disk from a time when it was thin.
+    pub fn is_too_thin(&self) -> bool {
+        self.area.horizon > Index(0)
+            && self.allowed_horizon().is_some_and(|it| it < self.area.horizon)
+    }
+
+    /// Whether it lacks old bytes, or has a seat in which it may.
+    pub fn is_thin(&self) -> bool {
+        self.area.horizon > Index(0) || self.members.current().thin_seat_of(self.node).is_some()
+    }
+
+    pub fn handle_invitation(
+        &mut self,
+        cx: &mut Cx<'_>,
+        from: NodeId,
+        epoch: Epoch,
+        horizon: Index,
+    ) {
+        if self.recognize(cx, from, epoch)
+            && let Some(following) = self.term.following_mut()
+        {
+            following.invitation = Some(horizon);
+        }
+    }
+
+    /// The thin seat, if this copy must first import what lies below its horizon from the owner. That
+    /// is a last resort, for when the thin copy has had to lead.
+    pub fn seat_beyond_reach(&self) -> Option<&ThinSeat> {
+        let Role::Following(following) = self.term.role() else { return None };
+        let seat = self.members.current().thin_seat_of(following.primary)?;
+        (self.must_import() && self.import_base() < seat.horizon.index).then_some(seat)
+    }
+
+    /// Whether this copy needs heartbeats with `node` because that owns the thin seat.
+    pub fn awaits_owner(&self, node: NodeId) -> bool {
+        self.members.current().is_owner(node)
+            && (self.serving().is_some() || self.seat_beyond_reach().is_some())
+    }
+
+    /// Begins to replace `outgoing` with a thin copy. If that is thin already, its terms are passed on.
+    pub fn lend_seat(
+        &mut self,
+        cx: &mut Cx<'_>,
+        outgoing: NodeId,
+        incoming: NodeId,
+        neighbour: Option<NodeId>,
+    ) -> Result<(), Refusal> {
+        let (owner, horizon) = match self.members.current().thin.first() {
+            _ if cx.version < Version::V5 => return Err(Refusal::NotFinalized),
+            None => (outgoing, self.horizon()),
+            Some(seat) if seat.node != outgoing => return Err(Refusal::Thin(seat.node)),
+            Some(seat) if seat.owner == incoming => return Err(Refusal::Owner(incoming)),
+            Some(seat) => (seat.owner, seat.horizon),
+        };
+        let seat = ThinSeat { node: incoming, owner, horizon, neighbour };
+        self.begin_replacement(cx, outgoing, incoming, false, Some(seat))
+    }
+
+    /// Makes the thin seat a full one, so that its copy imports everything. That copy confirms nothing
+    /// meanwhile, so this is for when no other node can take a full copy.
+    pub fn fill_in(&mut self, cx: &Cx<'_>) -> Result<(), Refusal> {
+        let Some(leading) = self.term.leading_mut() else { return Err(Refusal::NotPrimary) };
+        leading.end_consultation();
+        if let Some(node) = leading.busy_with() {
+            return Err(Refusal::Busy(node));
+        } else if !self.members.current().thin.is_empty() {
+            leading.peers.iter_mut().for_each(|peer| peer.probe_now(cx.now));
+            self.issue_membership(self.members.current().copies.clone(), None, Vec::new());
+        }
+        Ok(())
+    }
+}
