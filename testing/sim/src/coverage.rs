@@ -92,6 +92,12 @@ pub struct Coverage {
     pub reloads: u64,
     /// Nodes that were destroyed, and that the operator was allowed to give up.
     pub give_ups: u64,
+    /// Seats that have gone to a copy that lacks some bytes, in the scenarios that have thin copies.
+    pub thin_seats: u64,
+    /// Elections that such a copy has claimed.
+    pub thin_claims: u64,
+    /// Thin copies that were made full ones where they were.
+    pub fill_ins: u64,
 }
 
 impl Default for Coverage {
@@ -109,6 +115,9 @@ impl Default for Coverage {
             seeded_packs: 0,
             reloads: 0,
             give_ups: 0,
+            thin_seats: 0,
+            thin_claims: 0,
+            fill_ins: 0,
         }
     }
 }
@@ -143,6 +152,9 @@ impl AddAssign for Coverage {
         self.seeded_packs += other.seeded_packs;
         self.reloads += other.reloads;
         self.give_ups += other.give_ups;
+        self.thin_seats += other.thin_seats;
+        self.thin_claims += other.thin_claims;
+        self.fill_ins += other.fill_ins;
     }
 }
 
@@ -152,6 +164,9 @@ impl fmt::Display for Coverage {
             writeln!(f, "{:12} {}", self[path], path.meaning())?;
         }
         writeln!(f, "{:12} destroyed nodes given up by the operator", self.give_ups)?;
+        writeln!(f, "{:12} thin copies seated", self.thin_seats)?;
+        writeln!(f, "{:12} epochs claimed by thin copies", self.thin_claims)?;
+        writeln!(f, "{:12} thin copies filled in", self.fill_ins)?;
         writeln!(f, "{:12} daemons stopped gracefully", self.reloads)?;
         writeln!(f, "{:12} processes killed in the middle of a call", self.killings)?;
         writeln!(f, "{:12} direct answers checked", self.direct_answers)?;

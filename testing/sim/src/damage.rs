@@ -111,7 +111,7 @@ impl World {
                     self.coverage[Path::RecordsDamaged] += 1;
                     let machine = self.machine_mut(node);
                     machine.disks.journal.damage(offset);
-                    machine.is_wounded = true;
+                    machine.wound();
                 }
             }
         }

@@ -47,6 +47,7 @@ mod scenario;
 mod sick_disks;
 mod stopping;
 mod sweep;
+mod thin;
 mod trash;
 mod walks;
 mod watchers;

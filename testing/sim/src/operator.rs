@@ -70,6 +70,12 @@ impl World {
                 Order::GiveUp(node) => self.give(life, &Input::GiveUp(node)),
                 Order::Step(volume, step) => self.order_step(life, volume, step),
                 Order::Cancel(volume, joining) => self.give(life, &Input::Cancel(volume, joining)),
+                Order::Lend { volume, leaving, joining, neighbour } => {
+                    self.machine_mut(joining).invited.insert(volume);
+                    let neighbour = self.pretend_neighbour(volume, leaving).or(neighbour);
+                    self.give(life, &Input::Lend(volume, leaving, joining, neighbour));
+                }
+                Order::FillIn(volume) => self.give(life, &Input::FillIn(volume)),
             }
         }
     }

@@ -145,14 +145,15 @@ impl World {
         })
     }
 
-    /// Waits until the planners have replaced a node that is gone, if there is another, and ends them.
+    /// Waits until the planners have replaced every thin copy, and a node that is gone if there is another.
+    /// It then ends them.
     fn await_rebuilds(&mut self, gone: Option<NodeId>) -> Result<(), Failure> {
         let replaced = gone.filter(|_| self.setup.nodes > 3);
         self.wait_up_to(REBUILD_TIMEOUT, "every lost copy is rebuilt", |world| {
             world.map.placements.iter().all(|entry| {
                 let copies = world.copies(entry.volume);
                 replaced.is_none_or(|node| !entry.copies.contains(&node))
-                    && copies.iter().all(|it| it.joining.or(it.handing_to).is_none())
+                    && copies.iter().all(|it| it.joining.or(it.handing_to).is_none() && !it.thin)
             })
         })?;
         self.is_planning = false;

@@ -179,6 +179,26 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         begun
     }
 
+    /// See [`emberfs_replication::Replicator::lend_seat`].
+    pub fn lend_seat(
+        &mut self,
+        volume: VolumeId,
+        leaving: NodeId,
+        joining: NodeId,
+        neighbour: Option<NodeId>,
+    ) -> Result<(), Refusal> {
+        let begun = self.replicator.lend_seat(self.shared.now, volume, leaving, joining, neighbour);
+        self.settle();
+        begun
+    }
+
+    /// See [`emberfs_replication::Replicator::fill_in`].
+    pub fn fill_in(&mut self, volume: VolumeId) -> Result<(), Refusal> {
+        let begun = self.replicator.fill_in(self.shared.now, volume);
+        self.settle();
+        begun
+    }
+
     /// Abandons [`Self::replace_copy`], unless it is too late.
     pub fn cancel_replacement(&mut self, volume: VolumeId, joining: NodeId) {
         self.replicator.cancel_replacement(volume, joining);

@@ -152,6 +152,17 @@ impl Coordinator {
                 }
                 // If the step is refused, the planner orders it again.
                 Order::Step(volume, step) => _ = self.take_step(volume, step),
+                Order::Lend { volume, leaving, joining, neighbour } => {
+                    _ = self.common.mailboxes.ask(ShardId::of(volume), move |shard| {
+                        shard.engine().lend_seat(volume, leaving, joining, neighbour)
+                    });
+                }
+                Order::FillIn(volume) => {
+                    _ = self
+                        .common
+                        .mailboxes
+                        .ask(ShardId::of(volume), move |shard| shard.engine().fill_in(volume));
+                }
             }
         }
         let Members { fleet, planner, leveler, .. } = &mut self.members;

@@ -7,6 +7,9 @@
 //!
 //! With sites, a copy is rebuilt only within its site, and only while [that site is up](crate::probes).
 //! So a lost site starts no rebuild: the other two have neither the room nor the bandwidth for it.
+//! They take [`thin`] copies instead.
+
+mod thin;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -40,11 +43,17 @@ pub enum Order {
     GiveUp(NodeId),
     /// Stop filling a volume's new copy on this node.
     Cancel(VolumeId, NodeId),
+    /// Give a replica's seat to a new thin copy, which may fail together with its `neighbour`.
+    #[expect(missing_docs, reason = "the variant explains its fields")]
+    Lend { volume: VolumeId, leaving: NodeId, joining: NodeId, neighbour: Option<NodeId> },
+    /// Make a volume's thin copy a full one, since no other node can take that.
+    FillIn(VolumeId),
 }
 
 /// A replacement that has been ordered.
 #[derive(Clone, Copy)]
 struct Rebuild {
+    /// The node whose recovery would make it needless.
     leaving: NodeId,
     joining: NodeId,
     began: Instant,
@@ -54,7 +63,8 @@ struct Rebuild {
 pub struct Planner {
     node: NodeId,
     grace: Duration,
-    /// The replicas that are unreachable or have a sick disk, and since when.
+    thin_after: Option<Duration>,
+    /// The replicas and owners of thin seats that are unreachable or have a sick disk, and since when.
     failing: BTreeMap<NodeId, Instant>,
     /// Those whose disks have been sick, and that have not caught up since. A slow disk that has
     /// fallen far behind gets little to do, and so does not always look slow.
@@ -73,7 +83,18 @@ impl Planner {
     /// A replica that has been unreachable, or has had a sick disk, for `grace` is replaced.
     pub fn new(node: NodeId, grace: Duration) -> Self {
         let (failing, sick, bare, avoided, building, awaiting, probes) = Default::default();
-        Self { node, grace, failing, sick, bare, avoided, building, awaiting, probes }
+        Self {
+            node,
+            grace,
+            thin_after: None,
+            failing,
+            sick,
+            bare,
+            avoided,
+            building,
+            awaiting,
+            probes,
+        }
     }
 
     /// The nodes to ask now whether they are up. To be called after [`Self::decide`].
@@ -106,7 +127,12 @@ impl Planner {
             }
         }
         // A volume without a quorum cannot finish a replacement, and must not hold up the others.
-        staying.retain(|it| it.waiting_for.is_none() && !self.awaiting.contains_key(&it.volume));
+        staying.retain(|copy| copy.waiting_for.is_none());
+        staying.retain(|copy| {
+            let order = self.change_thin_seat(now, fleet, copy);
+            orders.extend(order);
+            order.is_none() && !self.awaiting.contains_key(&copy.volume)
+        });
         staying.sort_by_key(|copy| sound_replicas(copy));
         let running = led.iter().filter(|it| it.joining.is_some() && it.waiting_for.is_none());
         let mut running: Vec<_> = running.map(|copy| sound_replicas(copy)).collect();
@@ -120,11 +146,20 @@ impl Planner {
                 running.push(sound);
             }
         }
-        orders.extend(led.iter().filter_map(|copy| self.cancel_if_needless(fleet, copy)));
+        orders.extend(led.iter().filter_map(|copy| self.cancel_if_needless(now, fleet, copy)));
         orders
     }
 
-    fn cancel_if_needless(&mut self, fleet: &Fleet, copy: &VolumeStatus) -> Option<Order> {
+    fn cancel_if_needless(
+        &mut self,
+        now: Instant,
+        fleet: &Fleet,
+        copy: &VolumeStatus,
+    ) -> Option<Order> {
+        if let Some(joining) = copy.joining.filter(|&it| self.is_in_the_way(now, fleet, copy, it)) {
+            self.building.remove(&copy.volume);
+            return Some(Order::Cancel(copy.volume, joining));
+        }
         let Rebuild { leaving, joining, .. } = *self.building.get(&copy.volume)?;
         let has_recovered = copy.replicas.iter().any(|it| it.node == leaving && is_sound(it));
         let is_needless =
@@ -143,7 +178,9 @@ impl Planner {
         self.sick = replicas().filter(is_sick).map(|replica| replica.node).collect();
         let failing = replicas().filter(|it| !it.live || self.sick.contains(&it.node));
         let since = |node| (node, self.failing.get(&node).copied().unwrap_or(now));
-        self.failing = failing.map(|replica| since(replica.node)).collect();
+        let owners = led.iter().filter(|it| !it.is_owner_back).filter_map(|it| it.thin_seat);
+        self.failing =
+            failing.map(|it| it.node).chain(owners.map(|it| it.owner)).map(since).collect();
         let bare = led.iter().flat_map(|copy| {
             copy.replicas.iter().filter(|it| it.bare).map(|it| (copy.volume, it.node))
         });
@@ -175,45 +212,62 @@ impl Planner {
         if copy.unfinished.is_some() { self.grace.min(RESUME_GRACE) } else { self.grace }
     }
 
-    /// Replaces the replica that most needs it, if any does and there is a node to take its place.
+    /// Replaces the replica that most needs it, if any does and there is a node to take its place. A thin
+    /// copy is replaced once its owner would have been.
     fn rebuild(&mut self, now: Instant, fleet: &Fleet, copy: &VolumeStatus) -> Option<Order> {
         let is_lost = |node| {
             let since = [self.failing.get(&node), self.bare.get(&(copy.volume, node))];
             since.into_iter().flatten().any(|&since| now - since >= self.grace_for(copy))
         };
-        let due = copy.replicas.iter().filter(|it| is_lost(it.node) || is_unwanted(fleet, it.node));
-        let mut due: Vec<_> = due.collect();
+        let owner_of =
+            |node| copy.thin_seat.filter(|it| it.node == node).map_or(node, |it| it.owner);
+        let is_due = |node| is_lost(node) || is_unwanted(fleet, node);
+        let mut due: Vec<_> = copy.replicas.iter().filter(|it| is_due(owner_of(it.node))).collect();
         due.sort_by_key(|replica| (replica.live, !replica.degraded));
-        let with_substitute =
-            |it: &ReplicaStatus| Some((it.node, self.substitute(now, fleet, copy, it.node)?));
+        let with_substitute = |it: &ReplicaStatus| {
+            Some((it.node, self.substitute(now, fleet, copy, it.node, owner_of(it.node))?))
+        };
         let (leaving, joining) = due.into_iter().find_map(with_substitute)?;
-        self.building.insert(copy.volume, Rebuild { leaving, joining, began: now });
+        if leaving == joining {
+            return Some(Order::FillIn(copy.volume));
+        }
+        self.building
+            .insert(copy.volume, Rebuild { leaving: owner_of(leaving), joining, began: now });
         Some(Order::Step(copy.volume, Step::Replace { leaving, joining }))
     }
 
-    /// The node that is to take the place of a replica, if there is one.
+    fn may_take_a_copy(&self, node: NodeId) -> bool {
+        !self.failing.contains_key(&node) && !self.avoided.contains_key(&node)
+    }
+
+    /// The node that is to take the place of a replica, if there is one. `owner` is that replica, unless
+    /// it is thin. A thin one is itself the last choice, since it confirms nothing while it is filled in.
     fn substitute(
         &self,
         now: Instant,
         fleet: &Fleet,
         copy: &VolumeStatus,
         leaving: NodeId,
+        owner: NodeId,
     ) -> Option<NodeId> {
         let others = copy.replicas.iter().map(|it| it.node).filter(|&node| node != leaving);
         let kept: Vec<_> = [self.node].into_iter().chain(others).collect();
+        let may_fill_in = leaving != owner && copy.replicas.iter().all(is_sound);
         let choose = |is_allowed: &dyn Fn(NodeId) -> bool| {
             let is_fit = |it| {
-                it != leaving && !self.failing.contains_key(&it) && !self.avoided.contains_key(&it)
+                (it != leaving || may_fill_in)
+                    && copy.thin_seat.is_none_or(|seat| seat.owner != it)
+                    && self.may_take_a_copy(it)
             };
-            let cost = |it| usize::from(copy.unfinished != Some(it));
+            let cost = |it| usize::from(copy.unfinished != Some(it)) + usize::from(it == leaving);
             fleet.choose(copy.volume, &kept, |it| (is_fit(it) && is_allowed(it)).then(|| cost(it)))
         };
-        if fleet.lacks_active_site(leaving) {
+        if fleet.lacks_active_site(owner) {
             choose(&|_| true)
-        } else if is_unwanted(fleet, leaving) || !self.failing.contains_key(&leaving) {
-            choose(&|node| fleet.share_site(node, leaving))
+        } else if is_unwanted(fleet, owner) || !self.failing.contains_key(&owner) {
+            choose(&|node| fleet.share_site(node, owner))
         } else {
-            let up = self.probes.up_site(now, fleet.neighbours(leaving), self.grace_for(copy))?;
+            let up = self.probes.up_site(now, fleet.neighbours(owner), self.grace_for(copy))?;
             choose(&|node| up.contains(&node))
         }
     }
@@ -221,7 +275,7 @@ impl Planner {
 
 /// A willing replica that could lead a volume at once. A node's volumes spread over all such.
 pub fn successor(copy: &VolumeStatus, is_willing: impl Fn(NodeId) -> bool) -> Option<NodeId> {
-    let sound = copy.replicas.iter().filter(|replica| is_sound(replica)).map(|it| it.node);
+    let sound = copy.replicas.iter().filter(|it| is_sound(it) && !it.thin).map(|it| it.node);
     let able = sound.filter(|&node| is_willing(node));
     able.min_by_key(|&node| shuffle((copy.volume, node)))
 }

@@ -1,0 +1,205 @@
+//! When and where the planner makes thin copies, and how they go again.
+
+use std::time::Duration;
+
+use emberfs_placement::{Fleet, Order, Planner, Step, successor};
+use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
+use emberfs_types::{Instant, Member, MemberState, NodeId, Position, ThinSeat, VolumeId};
+
+const V: VolumeId = VolumeId(1);
+const THIN_AFTER: u64 = 60;
+const GRACE: u64 = 600;
+const A: NodeId = NodeId(1);
+const B: NodeId = NodeId(2);
+const C: NodeId = NodeId(3);
+
+const fn site(node: NodeId) -> u32 {
+    (node.0 - 1) % 3
+}
+
+/// A's planner, and a volume on A, B and C, of which B is down.
+struct Primary {
+    planner: Planner,
+    members: Vec<Member>,
+    copy: VolumeStatus,
+    down: Vec<NodeId>,
+    now: Instant,
+}
+
+impl Primary {
+    fn new(nodes: u32, has_sites: bool) -> Self {
+        let member = |node| Member {
+            site: has_sites.then(|| site(node).to_string()),
+            ..Member::new(node, String::new())
+        };
+        let mut planner = Planner::new(A, Duration::from_secs(GRACE));
+        planner.set_thin_after(Some(Duration::from_secs(THIN_AFTER)));
+        let replicas = vec![replica(B), replica(C)];
+        let copy =
+            VolumeStatus { volume: V, role: RoleName::Primary, replicas, ..Default::default() };
+        let members = (1..=nodes).map(NodeId).map(member).collect();
+        Self { planner, members, copy, down: vec![B], now: Instant(0) }
+    }
+
+    fn lose_site(&mut self, of: NodeId) {
+        self.down.extend(self.members.iter().map(|it| it.node).filter(|&it| site(it) == site(of)));
+    }
+
+    /// The first order within so many seconds, and after how many it came.
+    fn next_order(&mut self, seconds: u64) -> Option<(u64, Order)> {
+        let fleet = Fleet::new(&self.members);
+        self.copy.replicas.iter_mut().for_each(|it| it.live = !self.down.contains(&it.node));
+        self.copy.is_owner_back =
+            self.copy.thin_seat.is_some_and(|it| !self.down.contains(&it.owner));
+        (0..seconds).find_map(|second| {
+            self.now = self.now + Duration::from_secs(1);
+            let orders = self.planner.decide(self.now, &fleet, std::slice::from_ref(&self.copy));
+            for node in self.planner.poll_probes(self.now, &fleet) {
+                if !self.down.contains(&node) {
+                    self.planner.handle_answer(self.now, node);
+                }
+            }
+            assert!(orders.len() <= 1, "{orders:?}");
+            Some((second, *orders.first()?))
+        })
+    }
+
+    /// Waits for the order to lend a seat, and carries it out.
+    fn lend(&mut self, expected: NodeId) -> ThinSeat {
+        let order = self.next_order(THIN_AFTER + 1);
+        let Some((THIN_AFTER, Order::Lend { leaving, joining, neighbour, .. })) = order else {
+            panic!("{order:?}")
+        };
+        assert_eq!(leaving, expected);
+        let seat = ThinSeat { node: joining, owner: B, horizon: Position::default(), neighbour };
+        self.copy.replicas[0] = ReplicaStatus { thin: true, ..replica(joining) };
+        self.copy.thin_seat = Some(seat);
+        seat
+    }
+
+    fn begin(&mut self, joining: NodeId) {
+        self.copy.joining = Some(joining);
+        self.copy.replicas.push(ReplicaStatus { trusted: false, ..replica(joining) });
+    }
+
+    fn abandon(&mut self) {
+        self.copy.joining = None;
+        self.copy.replicas.truncate(2);
+    }
+}
+
+fn replica(node: NodeId) -> ReplicaStatus {
+    ReplicaStatus { node, live: true, trusted: true, ..ReplicaStatus::default() }
+}
+
+#[track_caller]
+fn replacement(order: Option<(u64, Order)>) -> (NodeId, NodeId) {
+    let Some((_, Order::Step(V, Step::Replace { leaving, joining }))) = order else {
+        panic!("{order:?}")
+    };
+    (leaving, joining)
+}
+
+#[test]
+fn a_dead_servers_seat_is_lent_within_its_site_and_then_rebuilt_on_another_node_there() {
+    let mut primary = Primary::new(12, true);
+    let seat = primary.lend(B);
+    assert_eq!((site(seat.node), seat.neighbour), (site(B), None));
+    assert_eq!(primary.next_order(GRACE - THIN_AFTER - 1), None);
+    let (leaving, joining) = replacement(primary.next_order(5));
+    assert!(leaving == seat.node && site(joining) == site(B) && ![B, leaving].contains(&joining));
+    primary.begin(joining);
+    assert_eq!(primary.next_order(GRACE), None);
+}
+
+#[test]
+fn a_lost_sites_seat_is_lent_away_from_the_primary_and_is_not_rebuilt() {
+    let mut primary = Primary::new(12, true);
+    primary.lose_site(B);
+    let seat = primary.lend(B);
+    assert_eq!((site(seat.node), seat.neighbour), (site(C), Some(C)));
+    assert_eq!(primary.next_order(10 * GRACE), None);
+    assert_eq!(successor(&primary.copy, |node| node != C), None);
+}
+
+#[test]
+fn an_owner_gets_its_seat_back_at_once_even_if_a_rebuild_has_begun() {
+    let mut primary = Primary::new(12, true);
+    let seat = primary.lend(B);
+    let (_, joining) = replacement(primary.next_order(GRACE));
+    primary.begin(joining);
+    primary.down.clear();
+    assert_eq!(primary.next_order(1), Some((0, Order::Cancel(V, joining))));
+    primary.abandon();
+    assert_eq!(replacement(primary.next_order(1)), (seat.node, B));
+    primary.begin(B);
+    primary.copy.replicas[2].trusted = true;
+    assert_eq!(primary.next_order(GRACE), None);
+}
+
+#[test]
+fn a_drained_owner_is_replaced_although_it_is_back() {
+    let mut primary = Primary::new(12, true);
+    let seat = primary.lend(B);
+    primary.down.clear();
+    primary.members[1].state = MemberState::Draining;
+    let (leaving, joining) = replacement(primary.next_order(1));
+    assert!(leaving == seat.node && joining != B && site(joining) == site(B));
+}
+
+#[test]
+fn a_thin_copy_is_abandoned_if_the_replica_returns_first() {
+    let mut primary = Primary::new(12, true);
+    let Some((_, Order::Lend { joining, .. })) = primary.next_order(GRACE) else { panic!() };
+    primary.begin(joining);
+    assert_eq!(primary.next_order(GRACE), None);
+    primary.down.clear();
+    assert_eq!(primary.next_order(1), Some((0, Order::Cancel(V, joining))));
+}
+
+#[test]
+fn a_thin_copy_that_fails_is_replaced_by_another_and_a_full_one_never_is() {
+    let mut primary = Primary::new(12, true);
+    primary.lose_site(B);
+    let first = primary.lend(B);
+    primary.down.push(first.node);
+    let second = primary.lend(first.node);
+    assert_eq!(site(second.node), site(C));
+
+    primary.down.push(C);
+    let order = primary.next_order(2 * GRACE);
+    assert!(matches!(
+        order,
+        None | Some((GRACE.., Order::Step(V, Step::Replace { leaving: C, .. })))
+    ));
+}
+
+#[test]
+fn a_drain_makes_way_for_the_thin_copy_of_an_absent_replica() {
+    let mut primary = Primary::new(12, true);
+    primary.down.clear();
+    primary.members[2].state = MemberState::Draining;
+    let (_, joining) = replacement(primary.next_order(1));
+    primary.begin(joining);
+    primary.down.push(B);
+    assert_eq!(primary.next_order(GRACE), Some((THIN_AFTER, Order::Cancel(V, joining))));
+    primary.abandon();
+    assert!(matches!(primary.next_order(1), Some((_, Order::Lend { leaving: B, .. }))));
+}
+
+#[test]
+fn the_only_spare_node_is_filled_in_unless_the_volume_would_stop() {
+    let mut primary = Primary::new(4, false);
+    assert_eq!(primary.lend(B).node, NodeId(4));
+    primary.copy.replicas[1].degraded = true;
+    assert_eq!(primary.next_order(2 * GRACE), None);
+    primary.copy.replicas[1].degraded = false;
+    assert_eq!(primary.next_order(1), Some((0, Order::FillIn(V))));
+}
+
+#[test]
+fn no_seat_is_lent_unless_the_planner_is_told_to() {
+    let mut primary = Primary::new(12, true);
+    primary.planner.set_thin_after(None);
+    assert_eq!(replacement(primary.next_order(2 * GRACE)).0, B);
+}
