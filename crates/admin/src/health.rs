@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_engine::Unfinished;
 use emberfs_replication::{RoleName, VolumeStatus, WaitingFor};
-use emberfs_types::{JunctionStage, NodeId, VolumeId};
+use emberfs_types::{JunctionStage, NodeId, ThinSeat, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::certificate;
@@ -98,10 +98,16 @@ impl Status {
                 found.insert((Health::Degraded, what), Vec::new());
             }
         }
-        if !self.shared_racks.is_empty() {
+        // A thin copy may have had to go beside another, and is reported by itself.
+        let copies = &self.engine.replication.volumes;
+        let mut shared_racks = self.shared_racks.clone();
+        shared_racks.retain(|&volume| {
+            !copies.iter().any(|it| it.volume == volume && it.thin_seat.is_some())
+        });
+        if !shared_racks.is_empty() {
             let what = "Two copies are in one rack or site, whose loss would stop the volume. \
                         Add a server in another if there is none, and run `emberfs rebalance`.";
-            found.insert((Health::Degraded, what.into()), self.shared_racks.clone());
+            found.insert((Health::Degraded, what.into()), shared_racks);
         }
         if let Some(version) = self.unsupported_protocol {
             let what = format!(
@@ -364,6 +370,13 @@ impl Status {
                  \"A failed slow disk\" in the runbook."
                     .into(),
             );
+        }
+        if let Some(ThinSeat { owner, .. }) = copy.thin_seat {
+            risks.push(format!(
+                "A thin copy has node {owner}'s seat, so old mail has one copy less. Bring that node back, or \
+                 move its copies: emberfs node drain {owner} {}",
+                self.mount.display()
+            ));
         }
         if copy.out_of_space {
             risks.push(

@@ -49,6 +49,9 @@ pub struct Summary {
     pub barred: Option<Vec<NodeId>>,
     /// The nodes that have a replica of a volume that it serves, or are being given one. The map learns that later.
     pub replica_nodes: BTreeSet<NodeId>,
+    /// The volumes that it serves with a thin copy, and the nodes that still own those seats. Version 5.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub owners: Vec<(VolumeId, NodeId)>,
     /// The new copies that it is filling.
     pub rebuilds: Rebuilds,
     /// For each copy, the time of the last erasure whose contents have left the node's store. A status lacks it.
@@ -97,6 +100,10 @@ impl From<&Status> for Summary {
             barred: None,
             replica_nodes: (served.clone())
                 .flat_map(|copy| copy.replicas.iter().map(|it| it.node).chain(copy.joining))
+                .collect(),
+            owners: served
+                .clone()
+                .filter_map(|it| Some((it.volume, it.thin_seat?.owner)))
                 .collect(),
             accepted_losses: (served.clone())
                 .flat_map(|copy| copy.accepted_losses.iter().map(|&loss| (copy.volume, loss)))

@@ -224,10 +224,18 @@ fn follow_late_copies(cluster: &Cluster, node: NodeId, state: MemberState) -> Re
         // A primary knows of a new copy before the map does, so it is asked first.
         let survey = Survey::take(&cluster.config, &cluster.members()?)?;
         let source = survey.answers().find(|it| it.1.replica_nodes.contains(&node)).map(|it| it.0);
+        let mut owned = survey.answers().flat_map(|it| &it.1.owners).filter(|it| it.1 == node);
         let held = held_by(cluster, node)?;
         let earlier = std::mem::take(&mut unheard);
         if !held.is_empty() {
             follow_moves(cluster, node, held)?;
+        } else if let Some((volume, _)) = owned.next() {
+            if reported.replace(node) != Some(node) {
+                print(&format!(
+                    "Waiting for full copies to replace the thin ones in node {node}'s seats, as in volume {volume}."
+                ));
+            }
+            thread::sleep(SURVEY_EVERY);
         } else if let Some(source) = source {
             if reported.replace(source) != Some(source) {
                 print(&format!("Waiting for a copy that node {source} is making on node {node}."));

@@ -349,6 +349,7 @@ fn others(copy: &VolumeStatus) -> String {
             _ if replica.bare => format!("{} bare", replica.node),
             _ if replica.slow => format!("{} slow", replica.node),
             _ if !replica.is_in_sync() => format!("{} behind", replica.node),
+            _ if replica.thin => format!("{} thin", replica.node),
             _ => format!("{} in sync", replica.node),
         })),
     }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use chrono::SecondsFormat;
 use emberfs_admin::ERASURE_DAYS;
 use emberfs_backup::{Remains, Repository, date};
-use emberfs_types::Timestamp;
+use emberfs_types::{NodeId, Timestamp};
 use serde_json::json;
 
 use super::target::Target;
@@ -93,9 +93,18 @@ pub fn status(target: &Target, repository: Option<&Repository>, json: bool) -> R
 
 fn on_nodes(target: &Target, time: Timestamp) -> Result<Vec<String>> {
     let (cluster, volume) = (&target.cluster, target.placement.volume);
-    let (copies, mut members) = (cluster.placement(volume)?.copies, cluster.members()?);
-    members.retain(|member| copies.contains(&member.node));
-    let survey = Survey::take(&cluster.config, &members)?;
+    let (mut copies, members) = (cluster.placement(volume)?.copies, cluster.members()?);
+    let ask = |nodes: &[NodeId]| {
+        let asked = members.iter().filter(|member| nodes.contains(&member.node));
+        Survey::take(&cluster.config, &asked.cloned().collect::<Vec<_>>())
+    };
+    let mut survey = ask(&copies)?;
+    // The owner of a thin seat keeps its copy, although the map does not name it.
+    let seat = survey.answers().flat_map(|(_, it)| &it.owners).find(|it| it.0 == volume).copied();
+    if let Some((_, owner)) = seat {
+        copies.push(owner);
+        survey = ask(&copies)?;
+    }
     let remains = copies.iter().filter_map(|&node| match survey.of(node) {
         Some(Ok(summary)) => {
             let is_done = summary.erased_through.iter().any(|it| it.0 == volume && it.1 >= time);

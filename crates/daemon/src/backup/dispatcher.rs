@@ -88,7 +88,8 @@ impl Dispatcher<'_> {
         if copy.role != RoleName::Primary || copy.lease_left.is_zero() {
             return None;
         }
-        let in_sync = copy.replicas.iter().filter(|it| it.is_in_sync() && !it.space_low);
+        let in_sync =
+            copy.replicas.iter().filter(|it| it.is_in_sync() && !it.space_low && !it.thin);
         let mut nodes: Vec<_> = in_sync.map(|replica| replica.node).collect();
         let first = order.volume.0 as usize % nodes.len().max(1);
         nodes.rotate_left(first);
