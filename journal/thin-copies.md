@@ -23,14 +23,15 @@ T votes and acknowledges like any member, so the rules for logs, elections and l
 1. **The horizon** is a position that all three copies have flushed, at the end of a whole write. Each copy remembers the greatest that it has computed or been told, so it outlasts a takeover.
    Any lower one is valid too. One that an unclean election has discarded is forgotten.
 2. **No copy gets a seat below the horizon.** A new copy, full or thin, must have flushed as far as the primary's horizon and its no-op record. So what is true of three copies stays true of their successors.
-3. **The membership names the thin seat**, with its owner and its horizon. It is lent and returned by today's joint consensus. A volume has at most one, though one thin copy may replace another on the same terms.
+3. **The membership names the thin seat**, with its owner and its horizon. It is lent and returned by today's joint consensus. One thin copy may replace another on the same terms, but none is seated unless both other copies say that they are full.
 4. **The horizon is committed.** A copy whose log holds that position may digest it. Otherwise C could have the records, and still be unable to import from T.
 5. **The shared area knows its own horizon**, and stores it atomically with the rows. An extent without its bytes is *absent*: it is never read as a hole, and never taken for damage.
-   Only an import that starts from nothing leaves bytes out, so absence never replaces a sound byte.
+   Contents of up to 512 bytes live in their rows, and travel with them. Only an import that starts from nothing leaves bytes out, so absence never replaces a sound byte.
 6. **A thin copy exports only to a copy that has reached its horizon**, or that may do without as much. Asked for a patch of old bytes, it answers that it lacks them.
-7. **A copy that lacks more than its seat allows counts for nothing**, and imports everything again. That happens if a full seat gets a disk from a time when its copy was thin.
+7. **A copy that lacks more than its seat allows takes no records**, and imports everything again. That happens if a full seat gets a disk from a time when its copy was thin.
+   It is also how a thin copy is *filled in*: the primary makes its seat a full one.
 8. **A thin copy never serves.** If its log is the longest it wins, ships its records and hands over. Every quorum has a full copy.
-9. **Nothing is erased while a member is thin.** The change log is kept from the horizon, so the owner returns by catching up.
+9. **Nothing is erased while a member is thin.** The change log is kept from the horizon, within its usual bound, so the owner returns by catching up. Beyond that bound the export walks the index, and still sends only what has changed.
 10. **The owner gets its seat back at once**, as soon as it has caught up. It may do so in the epoch in which it left, and so may T, since acknowledgements from an earlier stay carry lower round numbers.
 11. **A site does not confirm alone.** The seat names the full copy that shares T's site. Those two commit without the third only while that one is out of sync.
 12. **If only T can lead and the others are below its horizon**, they import from the owner first, and then from T.
@@ -38,9 +39,21 @@ T votes and acknowledges like any member, so the rules for logs, elections and l
 The map does not name the thin seat, since its entries have no room for a field in the journal. A copy that learns a membership from the map keeps the seat that it knew, and the next message corrects it.
 Safety does not rest on that. A thin seat that is forgotten falls under rule 7, and a full copy in a thin seat only does not serve.
 
+## The planner
+
+- A seat is lent once its replica has been unreachable for a while, and the other replica is sound. A sick disk does not count, since that copy still confirms writes.
+- T goes in the owner's site if three quarters of that are up. Otherwise it goes in the site that does not have the primary.
+- The owner's return cancels any rebuild, and its catch-up is not paced. The rebuild resumes afterwards, if it is still needed.
+- When the owner's copy would have been rebuilt, that rebuild replaces T, on another node of the owner's site. So a lost site still starts none.
+- If no other node can take it, as in a cluster of four, T is filled in. The first design had no way to do that, and would have left such a cluster thin for good, where today it rebuilds.
+
 ## What is promised
 
 When an fsync returns, two copies can read back each write that it confirms, as today. What T lacks was on three full copies. If the owner's disk is intact, the owner and T together hold everything, even after C is destroyed and A is lost.
+
+The horizon counts a copy that has flushed, even if it is bare or damaged. Such a copy confirms writes today too, and its repair needs A or the owner, neither of which is ever erased meanwhile.
+Holding the horizon back would not help, since T lacks the oldest bytes whatever its horizon is.
+Links' targets, extended attributes and the trash's log are contents too, but only a serving primary reads any. Digestion needs no old bytes.
 
 There are three limits.
 
@@ -67,3 +80,27 @@ Disks may be emptied or go back, to a thin state too. It must fail when any of t
 
 We first had another rule, that the horizon must not rise while a member is thin. The model could not fail without it, because rule 2 already makes the owner reach any later horizon before it is seated.
 Rules 2, 4 and 7 were missing from the first design.
+
+The tests check about 1.6 million states of `thin`. By hand it has also held with two writes, three replacements and two lost disks (16 million), and with three, three and one (31 million). Both runs were before it could fill in.
+It has no stamps, partial imports, damage or accepted losses. The tests below have those.
+
+## The tests
+
+- `store/tests/thin.rs` runs random histories through a thin copy, and compares a copy that has caught up from it with the reference model.
+- `scenarios/thin.rs` in `replication` has a test for each history that we could think of, and a storm lends, returns and fills in seats among all the other faults. With rules 1, 3, 4, 7, 9, 10, 11 and 12 taken out, tests failed. Only the model shows that rule 2 is needed.
+- `emberfs-sim --thin` runs the real planner and shared area. At each change of seats and each erasure it opens the disks as a power cut would leave them, and checks the horizon. With the horizon at the commit index and no guard on erasure, 23 of 29 seeds failed.
+
+One of its first 700 seeds failed: an owner never finished catching up. The scenario kept 2 KB of history, and its records had 9 KB, so only a round without any write could have ended the import.
+We first blamed the pacing, and took that off an owner's catch-up, which did not help. The limit is that of every catch-up, so the scenario's shortest history now holds four records.
+
+## What is left
+
+No daemon lends a seat yet, so nothing that is stored or sent differs.
+
+1. **Turning it on:** `thin_after_s`, and the horizon in the journal. Without that, a thin copy that is made after a restart of both other copies gets everything.
+2. **Speed.** A thin copy is made by today's import, at about 50,000 files a second, and is paced like a rebuild. Raw rows in key order should reach 200,000. Neither that nor the cost to the fsync's p99 has been measured, nor a site's loss at 48 nodes.
+3. **`fsck`** compares the full copies, and says that it could not compare the thin one. It needs a second hash, of rows alone.
+4. **`accept-loss`** cannot reseat the owner. If C and T are both destroyed, empty servers must first take their numbers, as for any two lost copies. If it gives up writes that the owner has digested, rule 12 does not work.
+5. **`status`** estimates a thin copy's time from the whole volume's size, and a thin copy's own bare or damaged state is not reported to its primary. `rebalance` does not know thin seats.
+6. A rebuild that is already under way for the absent copy, as after `node drain`, keeps its seat from being lent.
+7. The round numbers of rule 10 could replace the refusal to let a full copy rejoin in the same epoch.
