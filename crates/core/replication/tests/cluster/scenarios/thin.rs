@@ -1,6 +1,6 @@
 //! Lending an absent copy's seat to a thin copy. A leads, B is absent, and D is thin.
 
-use emberfs_replication::{Notice, Refusal, Replicator, RoleName};
+use emberfs_replication::{Notice, Refusal, ReplicaStatus, Replicator, RoleName};
 use emberfs_types::{Epoch, Index, InodeId, LEASE_TERM, NodeId, Version};
 
 use super::{V, expect_identical_copies, expect_primary, longest_stall, status};
@@ -273,9 +273,16 @@ fn a_full_seat_that_gets_a_thin_disk_counts_only_once_it_has_imported_everything
 #[test]
 fn no_seat_is_lent_while_another_copy_is_filling_in() {
     let mut world = with_thin_copy();
+    world.write_interval = None;
+    world.run(ms(500));
+    let is_in_sync =
+        |world: &World| status(world, A).replicas.iter().all(ReplicaStatus::is_in_sync);
+    assert!(is_in_sync(&world));
     world.node(D).job_time = ms(60_000);
     world.act(A, |core, now| core.fill_in(now, V)).unwrap().unwrap();
     world.run(ms(100));
+    assert!(!is_in_sync(&world));
+    world.write_interval = Some(ms(5));
     ask_to_lend(&mut world, C, E).unwrap();
     world.run(ms(10_000));
     assert_eq!(world.map[&V].copies, [A, D, C]);
