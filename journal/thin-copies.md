@@ -95,7 +95,8 @@ We first blamed the pacing, and took that off an owner's catch-up, which did not
 
 ## What is left
 
-No daemon lends a seat yet, so nothing that is stored or sent differs.
+No daemon lends a seat yet, so no encoding that is stored or sent differs. Two rules apply to every cluster already, and both only wait a little longer.
+A new copy must have reached the horizon, and a replica that learns a membership from elsewhere counts as having it only once its primary has sent it too.
 
 1. **Turning it on:** `thin_after_s`, and the horizon in the journal. Without that, a thin copy that is made after a restart of both other copies gets everything.
 2. **Speed.** A thin copy is made by today's import, at about 50,000 files a second, and is paced like a rebuild. Raw rows in key order should reach 200,000. Neither that nor the cost to the fsync's p99 has been measured, nor a site's loss at 48 nodes.
@@ -103,4 +104,5 @@ No daemon lends a seat yet, so nothing that is stored or sent differs.
 4. **`accept-loss`** cannot reseat the owner. If C and T are both destroyed, empty servers must first take their numbers, as for any two lost copies. If it gives up writes that the owner has digested, rule 12 does not work.
 5. **`status`** estimates a thin copy's time from the whole volume's size, and a thin copy's own bare or damaged state is not reported to its primary. `rebalance` does not know thin seats.
 6. A rebuild that is already under way for the absent copy, as after `node drain`, keeps its seat from being lent.
-7. The round numbers of rule 10 could replace the refusal to let a full copy rejoin in the same epoch.
+7. Like any copy, an owner catches up only in a round without writes if the primary's history holds less than a record.
+8. The round numbers of rule 10 could replace the refusal to let a full copy rejoin in the same epoch.
