@@ -747,6 +747,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [Y23. Five seeds of the simulator gave an unexplained `EIO`](bugs/y23-five-seeds.md)
 - [AU2, and two other runs of the audit that broke a time limit](bugs/au2-leads-of-the-audit.md)
 - [BD1. Closes were charged for a freeze that had ended](bugs/bd1-closes-inherit-a-freeze.md)
+- [O4. Changing `seal.key`](bugs/o4-changing-the-seal-key.md)
 - [LI2d. A handler that forked during the search for a path's mount crashed its child](bugs/li2d-fork-in-the-search-for-a-mount.md)
 - [UF1. A holder that locked again during a takeover lost its `flock`](bugs/uf1-holder-queues-for-its-own-lock.md)
 - [VL1. A `flock` that an upgrade had lost came back in a takeover](bugs/vl1-dropped-flock-comes-back.md)

@@ -71,6 +71,9 @@ pub struct Status {
     /// Which certificates the node uses and trusts. `None` without TLS.
     #[serde(default)]
     pub keys: Option<emberfs_net::KeyStatus>,
+    /// The fingerprints of the keys that it has read from `seal.key`.
+    #[serde(default)]
+    pub seal_keys: Vec<String>,
     /// The disk under the shared area.
     pub space: emberfs_rocks::Space,
     /// The disks of `cold_dirs`.

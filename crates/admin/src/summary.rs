@@ -31,6 +31,8 @@ pub struct Summary {
     pub serves: Vec<(VolumeId, Option<VolumeSpace>)>,
     /// Which certificates it uses and trusts.
     pub keys: Option<emberfs_net::KeyStatus>,
+    /// The fingerprints of the keys that it has read from `seal.key`.
+    pub seal_keys: Vec<String>,
     /// Its fail-stop programs and lock files. Release 0.5 leaves some out.
     pub protections: Option<Protections>,
     /// All of them.
@@ -89,6 +91,7 @@ impl From<&Status> for Summary {
             available_bytes: status.space.available,
             disk_full: status.engine.replication.space_low,
             keys: status.keys.clone(),
+            seal_keys: status.seal_keys.clone(),
             protections: status.protections.clone(),
             whole_protections: status.protections.clone(),
             lacks_disk: status.absence.is_some(),

@@ -1,9 +1,10 @@
-//! `emberfs keys`: revoking certificates, and rotating the authority.
+//! `emberfs keys`: revoking certificates, and rotating the authority and the key of the seals.
 //!
 //! Revocations travel through the map, because they are signed and only move forward. The authority's
 //! own certificate does not: only root on a server can change whom that server trusts.
 
 mod issuer;
+mod seal;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
+use emberfs_admin::summary::Summary;
 use emberfs_admin::{self as admin, Request};
 use emberfs_net::KeyStatus;
 use emberfs_types::NodeId;
@@ -46,13 +48,13 @@ pub enum Command {
         #[command(flatten)]
         dir: Dir,
     },
-    /// Ask every node whether its certificate, authority and revocations are the latest
+    /// Ask every node whether its certificate, authority, revocations and seal.key are the latest
     Check(Dir),
-    /// Begin to replace the authority's key. Both keys are valid until `retire`
-    Rotate(Dir),
-    /// Finish a rotation, by destroying the authority's old key
-    Retire(Dir),
-    /// Have this server's node use the certificates in its files, without a restart
+    /// Begin to replace the authority's key, or seal.key. Both keys are valid until `retire`
+    Rotate(Rotation),
+    /// Finish a rotation, by destroying the old key
+    Retire(Rotation),
+    /// Have this server's node use the certificates and the seal.key in its files, without a restart
     Reload {
         /// A mount, or any path inside one [default: this server's mount]
         mount: Option<PathBuf>,
@@ -64,6 +66,15 @@ pub struct Dir {
     /// The directory that `emberfs init` made
     #[arg(long)]
     dir: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Rotation {
+    /// Change seal.key, which authenticates the map's entries, and not the authority's key
+    #[arg(long)]
+    seal: bool,
+    #[command(flatten)]
+    dir: Dir,
 }
 
 /// What each node that has a valid certificate, or answers, says of its keys, or why it says nothing.
@@ -78,14 +89,16 @@ pub fn run(command: Command) -> Result<()> {
             revoke(&mut issuer, &old)
         }
         Command::Check(Dir { dir }) => check(&Issuer::open(&dir)?),
-        Command::Rotate(Dir { dir }) => rotate(&mut Issuer::open(&dir)?),
-        Command::Retire(Dir { dir }) => retire(&mut Issuer::open(&dir)?),
+        Command::Rotate(Rotation { seal: true, dir }) => seal::rotate(&Issuer::open(&dir.dir)?),
+        Command::Retire(Rotation { seal: true, dir }) => seal::retire(&Issuer::open(&dir.dir)?),
+        Command::Rotate(Rotation { dir, .. }) => rotate(&mut Issuer::open(&dir.dir)?),
+        Command::Retire(Rotation { dir, .. }) => retire(&mut Issuer::open(&dir.dir)?),
         Command::Reload { mount } => {
             let mount = status::or_only_mount(mount.as_deref())?;
             admin::ask(&mount, &Request::ReloadKeys)?;
             let number = status::ask(&mount)?.keys.map_or(0, |keys| keys.revocations);
             print(&format!(
-                "The node has reloaded its certificates. Its list of revocations is number {number}."
+                "The node has reloaded its certificates and keys. Its list of revocations is number {number}."
             ));
             Ok(())
         }
@@ -187,7 +200,7 @@ fn check(issuer: &Issuer) -> Result<()> {
     if authorities.len() > 1 {
         print("Finish the rotation with `emberfs keys retire`.");
     }
-    Ok(())
+    seal::check(issuer)
 }
 
 fn rotate(issuer: &mut Issuer) -> Result<()> {
@@ -259,7 +272,7 @@ pub fn expect_new_key_trusted(issuer: &Issuer, by_peers_of: NodeId) -> Result<()
 
 /// The authority's records say who must answer, since a thief may have edited the map. Other nodes
 /// count if they do answer, since the records may be an old backup.
-fn survey(issuer: &Issuer) -> Result<Reports> {
+fn summaries(issuer: &Issuer) -> Result<BTreeMap<NodeId, Result<Summary, String>>> {
     let map = issuer.spec.open_map()?;
     let members = with_retries(|| map.members()).with_context(|| {
         format!(
@@ -270,7 +283,7 @@ fn survey(issuer: &Issuer) -> Result<Reports> {
     })?;
     let survey = Survey::take_as_authority(issuer, &members)?;
     let report = |node| match survey.of(node) {
-        Some(Ok(summary)) => summary.keys.clone().ok_or("runs an older emberfs. Upgrade it".into()),
+        Some(Ok(summary)) => Ok(summary.clone()),
         Some(Err(why)) => {
             Err(format!("does not answer ({why}). Start it, or revoke it if it is gone"))
         }
@@ -280,6 +293,11 @@ fn survey(issuer: &Issuer) -> Result<Reports> {
     };
     let nodes = issuer.valid().map(|it| it.node).chain(survey.answers().map(|(node, _)| node));
     Ok(nodes.map(|node| (node, report(node))).collect())
+}
+
+fn survey(issuer: &Issuer) -> Result<Reports> {
+    let keys = |summary: Summary| summary.keys.ok_or("runs an older emberfs. Upgrade it".into());
+    Ok(summaries(issuer)?.into_iter().map(|(node, it)| (node, it.and_then(keys))).collect())
 }
 
 fn revocation_problem(issuer: &Issuer, keys: &KeyStatus) -> Option<String> {

@@ -27,7 +27,7 @@ mod users;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -43,7 +43,7 @@ use tracing::warn;
 
 use crate::format::Era;
 use crate::{
-    Batch, Entry, Error, EtcdSettings, Map, SealKey, Swap, Watch, Watermark, format, watermark,
+    Batch, Entry, Error, EtcdSettings, Map, SealKeys, Swap, Watch, Watermark, format, watermark,
 };
 
 /// How long a member may take over a read before the next one is asked too.
@@ -82,7 +82,8 @@ pub struct Etcd {
     answered_last: Arc<AtomicUsize>,
     prefix: String,
     cluster: Option<ClusterId>,
-    seal_key: Option<SealKey>,
+    seal_file: Option<PathBuf>,
+    seal_keys: Arc<Mutex<Option<SealKeys>>>,
     past: Arc<Mutex<era::Past>>,
     /// The revision of the last list of revocations that a watch has passed on. Swaps fail beside any other.
     revocations_known: Arc<Mutex<Option<i64>>>,
@@ -180,7 +181,8 @@ impl Etcd {
             answered_last: Arc::default(),
             prefix: settings.prefix.trim_end_matches('/').into(),
             cluster: None,
-            seal_key: None,
+            seal_file: None,
+            seal_keys: Arc::default(),
             past: Arc::default(),
             revocations_known: Arc::default(),
             tenures_known: Arc::default(),
@@ -192,17 +194,19 @@ impl Etcd {
         cluster: Option<ClusterId>,
         settings: &EtcdSettings,
     ) -> Result<Self, Error> {
-        let seal_key = settings.seal_key.as_deref().map(SealKey::read).transpose()?;
-        if seal_key.is_some_and(|key| cluster != Some(key.cluster_id())) {
-            return Err(Error::Settings("`seal_key` is not the key of `cluster_id`".into()));
-        }
-        Ok(Self { cluster, seal_key, ..self })
+        let map = Self { cluster, seal_file: settings.seal_key.clone(), ..self };
+        map.reload_seal_keys()?;
+        Ok(map)
+    }
+
+    fn keys(&self) -> Option<SealKeys> {
+        self.seal_keys.lock().expect("copying does not panic").clone()
     }
 
     /// Encodes an entry that is to replace a genuine one, `stored`, if there is any.
     fn encode(&self, entry: impl Into<Entry>, era: Era, stored: Option<&[u8]>) -> Vec<u8> {
         let encoded = format::encode(entry, era, self.cluster);
-        format::seal(format::keep_unknown(encoded, stored), self.seal_key)
+        format::seal(format::keep_unknown(encoded, stored), self.keys().as_ref())
     }
 
     /// The entry under a key, or `None` if it is forged. One that has been copied from another
@@ -222,7 +226,7 @@ impl Etcd {
                     }
         };
         let decode = || format::decode(bytes, era, self.cluster);
-        let entry = format::is_genuine(bytes, self.seal_key)?.then(decode).transpose()?;
+        let entry = format::is_genuine(bytes, self.keys().as_ref())?.then(decode).transpose()?;
         let entry = entry.filter(is_in_place);
         if entry.is_none() {
             warn!(%key, "ignoring an entry of the map that no node or command of this cluster wrote");
@@ -468,6 +472,24 @@ impl Map for Etcd {
         Ok(self.call(list)?.and_then(|listed| listed.alarms().first().map(describe)))
     }
 
+    fn seal_keys(&self) -> Vec<String> {
+        self.keys().as_ref().map(SealKeys::fingerprints).unwrap_or_default()
+    }
+
+    fn reload_seal_keys(&self) -> Result<(), Error> {
+        let keys = self.seal_file.as_ref().map(|file| SealKeys::read(file, self.cluster));
+        *self.seal_keys.lock().expect("copying does not panic") = keys.transpose()?;
+        Ok(())
+    }
+
+    fn reseal(&self) -> Result<(), Error> {
+        let Some(keys) = self.keys() else { return Ok(()) };
+        self.rewrite(&mut |bytes| {
+            let sealed = || format::seal(bytes.into(), Some(&keys.latest()));
+            Ok(format::is_genuine(bytes, Some(&keys))?.then(sealed).filter(|it| it != bytes))
+        })
+    }
+
     fn ping(&self) -> Result<(), Error> {
         self.get(self.unused_key().as_bytes(), &GetOptions::new()).map(drop)
     }
@@ -506,7 +528,7 @@ impl Map for Etcd {
 
     fn journal_positions(&self, node: NodeId) -> Result<Vec<JournalPosition>, Error> {
         let stored = self.get(self.key(WATERMARKS, node.0).as_bytes(), &GetOptions::new())?;
-        let decode = |it: &KeyValue| watermark::decode_positions(it.value(), self.seal_key);
+        let decode = |it: &KeyValue| watermark::decode_positions(it.value(), self.keys().as_ref());
         Ok(stored.kvs().first().and_then(decode).unwrap_or_default())
     }
 
@@ -515,7 +537,8 @@ impl Map for Etcd {
         node: NodeId,
         positions: &[JournalPosition],
     ) -> Result<Option<Watermark>, Error> {
-        self.write_watermark(node, &watermark::encode_positions(positions, self.seal_key)).map(Some)
+        self.write_watermark(node, &watermark::encode_positions(positions, self.keys().as_ref()))
+            .map(Some)
     }
 
     /// The first era is no exception: etcd may have been started empty, and filled by the nodes.

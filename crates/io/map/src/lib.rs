@@ -33,7 +33,7 @@ pub use etcd::Etcd;
 pub use kept_file::KeptFile;
 pub use migration::{MigrationProgress, Nonces};
 pub use restore::KnownEntries;
-pub use seal::SealKey;
+pub use seal::{SealKey, SealKeys};
 pub use service::{REQUEST_TIMEOUT, Service, WatchScope};
 pub use tenancy::Tenancy;
 pub use watermark::{JournalCheck, Watermark};
@@ -69,6 +69,12 @@ pub enum Error {
          steps of `emberfs migrate` instead"
     )]
     Foreign,
+    /// An entry is sealed only with a later key than those in `seal.key`.
+    #[error(
+        "the map is sealed with a later key than this `seal.key` has: copy that file from a node that \
+         works, and run `emberfs keys reload`"
+    )]
+    RetiredKey,
     /// A swap named a volume that was never created.
     #[error("the map has no volume {0}")]
     NoVolume(VolumeId),
@@ -168,6 +174,21 @@ pub trait Map: Send + Sync {
 
     /// Stores the list of revoked certificates. If `old` is given, does so only in place of that.
     fn set_revocations(&self, old: Option<&[u8]>, new: &[u8]) -> Result<(), Error>;
+
+    /// The [fingerprints](SealKeys::fingerprints) of the keys in use, if the map is sealed.
+    fn seal_keys(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// Reads `seal.key` again.
+    fn reload_seal_keys(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// Seals every genuine entry with the latest key alone. Nodes may be running, if they have that key.
+    fn reseal(&self) -> Result<(), Error> {
+        Ok(())
+    }
 
     /// Makes the smallest read that shows whether the map answers.
     fn ping(&self) -> Result<(), Error> {
@@ -280,7 +301,7 @@ pub struct EtcdSettings {
     pub user: Option<String>,
     /// A file that holds the user's password.
     pub password_file: Option<PathBuf>,
-    /// A file that holds the cluster's [`SealKey`]. A cluster that release 0.2 founded has none
+    /// A file that holds the cluster's [`SealKeys`]. A cluster that release 0.2 founded has none
     /// until it is migrated.
     pub seal_key: Option<PathBuf>,
 }

@@ -61,10 +61,10 @@ impl Location {
 
     /// Rewrites the entries that have no id. No node may be running.
     pub fn migrate(&self, key: SealKey, nonces: &Nonces) -> Result<(), Error> {
-        let seal_key = matches!(self, Self::Etcd(_)).then_some(key);
+        let seal_key = matches!(self, Self::Etcd(_)).then(|| key.into());
         self.rewrite(&mut |bytes| {
             let migrated = format::with_id(bytes, key.cluster_id(), |entry| nonces.apply(entry))?;
-            Ok(migrated.map(|bytes| format::seal(bytes, seal_key)))
+            Ok(migrated.map(|bytes| format::seal(bytes, seal_key.as_ref())))
         })
     }
 

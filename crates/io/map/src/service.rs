@@ -175,6 +175,19 @@ impl Service {
         Ok(service)
     }
 
+    /// See [`Map::seal_keys`].
+    pub fn seal_keys(&self) -> Vec<String> {
+        self.shared.map.seal_keys()
+    }
+
+    /// See [`Map::reload_seal_keys`]. The watermark is raised, so that it has the new seal.
+    pub fn reload_seal_keys(&self) -> Result<(), crate::Error> {
+        self.shared.map.reload_seal_keys()?;
+        let writer = self.shared.watermark.as_ref().filter(|_| self.has_listed());
+        writer.inspect(|it| drop(it.raise(self.shared.known.member_count())));
+        Ok(())
+    }
+
     fn spawn(&self, name: &str, body: impl FnOnce(&Shared) + Send + 'static) -> io::Result<()> {
         let shared = Arc::clone(&self.shared);
         thread::Builder::new().name(name.into()).spawn(move || body(&shared)).map(drop)

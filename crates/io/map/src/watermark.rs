@@ -24,7 +24,7 @@ use tracing::warn;
 
 use crate::format::{self, Era};
 use crate::restore::{lock, read, write};
-use crate::{Error, Map, SealKey, checked_json};
+use crate::{Error, Map, SealKeys, checked_json};
 
 /// That is four writes a second from 1,200 nodes.
 const RAISE_EVERY: Duration = Duration::from_mins(5);
@@ -60,17 +60,20 @@ struct Positions {
     journals: Vec<JournalPosition>,
 }
 
-pub(crate) fn encode_positions(journals: &[JournalPosition], key: Option<SealKey>) -> Vec<u8> {
+pub(crate) fn encode_positions(journals: &[JournalPosition], keys: Option<&SealKeys>) -> Vec<u8> {
     if journals.is_empty() {
         return Vec::new();
     }
     let positions = Positions { journals: journals.into() };
-    format::seal(serde_json::to_vec(&positions).expect("positions are plain data"), key)
+    format::seal(serde_json::to_vec(&positions).expect("positions are plain data"), keys)
 }
 
 /// A forged value is ignored, or access to etcd would be enough to take every copy's mark (R21).
-pub(crate) fn decode_positions(value: &[u8], key: Option<SealKey>) -> Option<Vec<JournalPosition>> {
-    format::is_genuine(value, key).ok()?.then_some(())?;
+pub(crate) fn decode_positions(
+    value: &[u8],
+    keys: Option<&SealKeys>,
+) -> Option<Vec<JournalPosition>> {
+    format::is_genuine(value, keys).ok()?.then_some(())?;
     serde_json::from_slice::<Positions>(value).ok().map(|it| it.journals)
 }
 
@@ -193,9 +196,10 @@ fn raise(map: &dyn Map, node: NodeId, positions: &[JournalPosition], file: &Path
 
 #[test]
 fn positions_are_believed_only_with_their_seal() {
-    let (journals, key) = ([JournalPosition { journal: 1, address: u64::MAX }], Some(SealKey(7)));
+    let [own, other] = [7, 8].map(|it| SealKeys::from(crate::SealKey(it)));
+    let (journals, key) = ([JournalPosition { journal: 1, address: u64::MAX }], Some(&own));
     let read = |writer| decode_positions(&encode_positions(&journals, writer), key);
-    assert_eq!([key, None, Some(SealKey(8))].map(read), [Some(journals.into()), None, None]);
+    assert_eq!([key, None, Some(&other)].map(read), [Some(journals.into()), None, None]);
     assert_eq!([key, None].map(|it| decode_positions(b"", it)), [None, None]);
 }
 

@@ -195,6 +195,7 @@ before=$(daemon)
 eval "$(guide runbook.md '## A certificate expires')"
 emberfs keys check --dir cluster
 eval "$(guide runbook.md '## Rotating the authority')"
+eval "$(guide runbook.md '## Changing seal.key')"
 [ "$(daemon)" = "$before" ]
 ssh mail2 cat /etc/emberfs/config.toml | cmp - cluster/node/2/config.toml
 

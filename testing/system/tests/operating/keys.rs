@@ -544,6 +544,65 @@ fn rotate(site: &mut Site, progress: impl Fn()) {
 }
 
 #[test]
+fn a_stolen_seal_key_forges_nothing_once_it_has_been_rotated_under_load() {
+    let mut site = Site::running(4);
+    let thief = Thief::rob(&site.path("etc1"));
+    let own = Config::load(&site.path("etc2/config.toml")).unwrap();
+    let forge = |node| {
+        let map = thief.config.open_map().unwrap();
+        let model = own.open_map().unwrap().members().unwrap().remove(0);
+        let state = MemberState::Forgotten;
+        map.set_member(&Member { node: NodeId(node), state, ..model }).unwrap();
+        own.open_map().unwrap().members().unwrap().iter().any(|it| it.node == NodeId(node))
+    };
+    assert!(forge(8));
+
+    let (from, to) = (site.mount(2), site.mount(3));
+    let writer = |round: u64| {
+        let (name, text) = (format!("message{round}"), round.to_string().repeat(1000));
+        deliver(&from.join(&name), text.as_bytes()).unwrap();
+        assert_eq!(fs::read_to_string(to.join(&name)).unwrap(), text);
+    };
+    // Each move claims an epoch in etcd, and writes an entry that the other nodes must accept.
+    let hand_around = |site: &Site| {
+        for node in [2, 3, 1] {
+            site.run(&format!("volume move mnt1 --to {node}"), 0, "");
+        }
+    };
+    while_repeating(writer, || {
+        site.run("keys retire --seal --dir admin", 1, "only one key");
+        site.run("keys rotate --seal --dir admin", 0, "new key");
+        site.run("keys rotate --seal --dir admin", 1, "under way");
+        for node in 1..=4 {
+            site.run("keys retire --seal --dir admin", 1, &format!("Node {node} has another"));
+            site.send("seal.key", node);
+            hand_around(&site);
+        }
+        site.run("keys check --dir admin", 0, "retire --seal");
+        site.run("keys retire --seal --dir admin", 0, "destroyed");
+        for node in 1..=4 {
+            site.run("keys check --dir admin", 1, &format!("Node {node} has another"));
+            site.send(&format!("node/{node}/seal.key"), node);
+            hand_around(&site);
+        }
+        site.run("keys check --dir admin", 0, "All 4 nodes have the latest");
+    });
+
+    assert!(!forge(9));
+    let listed = thief.config.open_map().unwrap().members();
+    assert!(matches!(listed, Err(emberfs_map::Error::RetiredKey)), "{listed:?}");
+    // Node 4 has no copy, so its entry has not been written since it started.
+    assert_eq!(own.open_map().unwrap().members().unwrap().len(), 5);
+    fs::write(site.path("etc1/seal.key"), "1234\n").unwrap();
+    site.run("keys reload mnt1", 1, "keeps its present keys");
+    site.copy("seal.key", 1);
+    hand_around(&site);
+    site.servers.clear();
+    site.start(1..=4);
+    assert_eq!(fs::read_to_string(site.mount(4).join("message0")).unwrap(), "0".repeat(1000));
+}
+
+#[test]
 fn a_revoked_primary_stays_out_until_it_is_enrolled_on_purpose() {
     let site = Site::running(4);
     deliver(&site.mount(1).join("before"), b"private").unwrap();

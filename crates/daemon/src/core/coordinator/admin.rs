@@ -204,6 +204,7 @@ impl Coordinator {
             protections: Some(self.about.config.protections()),
             certificate_seconds_left: tls.map(|tls| seconds_until(tls.expiry())),
             keys: tls.map(Tls::status),
+            seal_keys: self.map.seal_keys(),
             eio: crate::eio_log::counts(),
             space: self.common.store.space(),
             slow_disks: self.slow_disks.status(),

@@ -114,6 +114,9 @@ impl Coordinator {
             )
         };
         let loaded = load_tls(&self.about.config).map_err(refused)?;
+        self.map.reload_seal_keys().map_err(|error| {
+            format!("the node keeps its present keys. Correct the file before a restart: {error}")
+        })?;
         let Some((keys, mut tls)) = self.keys.as_mut().zip(loaded) else {
             return Err("this node has no certificates, because `plaintext` is on".into());
         };

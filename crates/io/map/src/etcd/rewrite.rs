@@ -1,4 +1,4 @@
-//! Rewrites the stored bytes of every entry, for a [migration](crate::migration).
+//! Rewrites the stored bytes of every entry, for a [migration](crate::migration) or a new seal.
 
 use etcd_client::{Compare, CompareOp, GetOptions, Txn, TxnOp};
 
@@ -7,7 +7,7 @@ use crate::Error;
 use crate::migration::Rewrite;
 
 impl Etcd {
-    /// It writes no notifications, since no node is running.
+    /// It writes no notifications, since a running node has nothing to learn.
     pub(crate) fn rewrite(&self, rewrite: &mut Rewrite<'_>) -> Result<(), Error> {
         [NODES, VOLUMES].into_iter().try_for_each(|table| self.rewrite_table(table, rewrite))
     }
