@@ -34,7 +34,16 @@ With over 64 pieces on both sides of the cut, the count was still too high. A ca
 One read now maps 16,384 pieces, with running totals, so a plan only searches it at the ends of undigested writes. The limit of 64 reads stays.
 `a_cut_amid_tens_of_thousands_of_pieces_is_counted_exactly` is the test. Such a call can hold 25 MB of maps for each of its three counts.
 
-## What remains
+## Over a million pieces (TC3b)
 
-The count is still too high with over a million pieces, or four million extents, on both sides. The store keeps no totals, so an exact count must read every extent of the smaller side.
-No limit on that fits the call's 5 s for every file, and a truncation must not fail. A full fix needs totals in the index, which is a new format, or a recount in the background. Neither has been built.
+The count was still too high with over a million pieces, or four million extents, on both sides. The store keeps no totals, so an exact count must read every extent of the smaller side.
+No limit on that fits the call's 5 s for every file, and a truncation must not fail. Totals in the index would cost every digested write, for a case that mail never meets.
+
+So a cut whose count under a quota is inexact leaves `MetaKey::Recount`, from version 5. The primary then reads one map a millisecond, and lowers the count by a record that leaves the file's times.
+A write behind the pass is added in full, so the result is never too low. A punch behind it has the pass repeated once it has ended: starting afresh would never end beside a steady puncher.
+The key is in the stream because a takeover would otherwise forget the duty.
+
+The expected failure is now `a_cut_amid_more_pieces_than_its_reads_can_map_is_counted_exactly_by_any_primary`. It allows the recount's time, which no fix could do without.
+`the_quota_gets_its_room_back_from_cold_disks_and_after_a_handover` runs the engine.
+
+The room comes back a little after the call. At most 4,096 files of a volume await a pass, and a file that reaches the trash first keeps its count there.

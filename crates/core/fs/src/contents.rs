@@ -10,7 +10,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use emberfs_types::{Change, Errno, IO_MAX, Index, Kind, Query, Reading, Reply, SharedArea, Write};
+use emberfs_types::{
+    Change, Errno, IO_MAX, Index, Kind, MetaKey, Query, Reading, Reply, SharedArea, Write,
+};
 
 use crate::fetches::Miss;
 use crate::seek::Effort;
@@ -109,8 +111,9 @@ impl<A: SharedArea> Transaction<'_, A> {
     }
 
     /// An upper bound on the data that is left without a range. Only a quota is worth a wait for
-    /// the disk, and a removal must work even where the file's rows are lost.
-    fn data_without(&self, file: &File, range: Range<u64>) -> Outcome<u64> {
+    /// the disk, and a removal must work even where the file's rows are lost. If a quota's
+    /// count is inexact, the file is [counted again](crate::recount).
+    fn data_without(&mut self, file: &File, range: Range<u64>) -> Outcome<u64> {
         let (stored, has_quota) = (file.inode.stored, self.volume.space.bytes_left().is_some());
         if range.start == 0 && range.end >= file.inode.size {
             return Ok(0);
@@ -133,7 +136,13 @@ impl<A: SharedArea> Transaction<'_, A> {
         if removed.at_least == removed.at_most && !is_most {
             return Ok(left);
         }
-        Ok(left.min(count(0..range.start)?.at_most + count(range.end..file.inode.size)?.at_most))
+        let kept = [count(0..range.start)?, count(range.end..file.inode.size)?];
+        let is_exact = kept.iter().all(|it| it.at_least == it.at_most);
+        let may_recount = self.volume.may_recount && self.volume.recounts.can_add(file.id);
+        if has_quota && !is_exact && may_recount {
+            self.push(Change::put_meta(MetaKey::Recount(file.id), &()));
+        }
+        Ok(left.min(kept[0].at_most + kept[1].at_most))
     }
 
     fn limit_stored(&mut self, file: &File, limit: u64) {

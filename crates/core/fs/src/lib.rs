@@ -31,6 +31,7 @@ mod inode_numbers;
 mod junctions;
 mod listing;
 mod names;
+mod recount;
 mod seek;
 mod tail;
 mod transaction;

@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use emberfs_types::{DataMap, Errno, Query, Reading, Reply, SharedArea};
+use emberfs_types::{DataMap, Errno, InodeId, Query, Reading, Reply, SharedArea};
 
 use crate::contents::require_regular;
 use crate::transaction::{File, Outcome, Transaction, require};
+use crate::{Miss, Volume};
 
 /// After so many reads of the shared area with no undigested change between them, the rest up to the next such
 /// change is not looked at. A seek takes it for data, as POSIX allows.
@@ -34,6 +35,50 @@ pub(crate) enum Effort {
 pub(crate) struct DataCount {
     pub at_least: u64,
     pub at_most: u64,
+}
+
+impl Volume {
+    /// Counts the data in a range of a file of this size, as far as so many reads reach. Returns the count, and
+    /// that offset. Each read maps thousands of pieces. A call is planned afresh after each, so this visits none.
+    pub(crate) fn count_mapped_data(
+        &self,
+        area: &impl SharedArea,
+        inode: InodeId,
+        Range { start: mut offset, end }: Range<u64>,
+        size: u64,
+        queries_max: usize,
+    ) -> Result<(u64, u64), Miss> {
+        let (mut stored, mut queries, mut count) = (Arc::<DataMap>::default(), 0..queries_max, 0);
+        while offset < end {
+            let changed =
+                self.tail.file(inode).and_then(|it| it.extents.first_ending_after(offset));
+            let unchanged_until = changed.as_ref().map_or(end, |(span, _)| span.start.min(end));
+            let (until, data) = match changed {
+                Some((span, is_data)) if span.start <= offset => {
+                    let until = span.end.min(end);
+                    (until, if is_data { until - offset } else { 0 })
+                }
+                _ if self.tail.holds_all_of(inode) => (unchanged_until, 0),
+                _ if offset < stored.end => {
+                    let until = unchanged_until.min(stored.end);
+                    (until, stored.before(until) - stored.before(offset))
+                }
+                _ if queries.next().is_some() => {
+                    // Otherwise each append would change the query, and the call would wait for another fetch.
+                    let end = if end == size { u64::MAX } else { end };
+                    let query = Query::DataMap { inode, start: offset, end };
+                    let Reading::DataMap(map) = self.read(area, query)? else {
+                        unreachable!("a reading is of its query's kind")
+                    };
+                    stored = map;
+                    continue;
+                }
+                _ => break,
+            };
+            (count, offset) = (count + data, until);
+        }
+        Ok((count, offset))
+    }
 }
 
 impl<A: SharedArea> Transaction<'_, A> {
@@ -67,42 +112,17 @@ impl<A: SharedArea> Transaction<'_, A> {
         Ok(count)
     }
 
-    /// As [`Self::count_data`], for a range that may be long. It waits for at most [`QUERIES_MAX`] reads in all, each
-    /// of which maps thousands of pieces. A call is planned afresh after each, so a plan does not visit those.
+    /// As [`Self::count_data`], for a range that may be long. It waits for at most [`QUERIES_MAX`] reads in all.
     pub fn count_much_data(&self, file: &File, range: Range<u64>) -> Outcome<DataCount> {
-        let (tail, end) = (&self.volume.tail, range.end.min(file.inode.size));
-        let (mut offset, mut count) = (range.start, DataCount::default());
-        let (mut stored, mut queries) = (Arc::<DataMap>::default(), 0..QUERIES_MAX);
-        while offset < end {
-            let changed = tail.file(file.id).and_then(|it| it.extents.first_ending_after(offset));
-            let unchanged_until = changed.as_ref().map_or(end, |(span, _)| span.start.min(end));
-            let (until, data) = match changed {
-                Some((span, is_data)) if span.start <= offset => {
-                    let until = span.end.min(end);
-                    (until, Some(if is_data { until - offset } else { 0 }))
-                }
-                _ if tail.holds_all_of(file.id) => (unchanged_until, Some(0)),
-                _ if offset < stored.end => {
-                    let until = unchanged_until.min(stored.end);
-                    (until, Some(stored.before(until) - stored.before(offset)))
-                }
-                _ if queries.next().is_some() => {
-                    // Otherwise each append would change the query, and the call would wait for another fetch.
-                    let end = if end == file.inode.size { u64::MAX } else { end };
-                    let query = Query::DataMap { inode: file.id, start: offset, end };
-                    let Reading::DataMap(map) = self.volume.read(self.area, query)? else {
-                        unreachable!("a reading is of its query's kind")
-                    };
-                    stored = map;
-                    continue;
-                }
-                _ => (unchanged_until, None),
-            };
-            count.at_least += data.unwrap_or(0);
-            count.at_most += data.unwrap_or(until - offset);
-            offset = until;
-        }
-        Ok(count)
+        let (size, end) = (file.inode.size, range.end.min(file.inode.size));
+        let (at_least, reached) = self.volume.count_mapped_data(
+            self.area,
+            file.id,
+            range.start..end,
+            size,
+            QUERIES_MAX,
+        )?;
+        Ok(DataCount { at_least, at_most: at_least + end.saturating_sub(reached) })
     }
 
     /// Whether the byte at `offset` is data, if that is known, and up to where the same holds.

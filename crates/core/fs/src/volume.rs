@@ -56,6 +56,9 @@ pub struct Volume {
     pub(crate) erasures: BTreeMap<u64, Timestamp>,
     /// As in [`MetaKey::Mended`].
     mended: Option<emberfs_types::Epoch>,
+    pub(crate) recounts: crate::recount::Recounts,
+    /// Whether the cluster version has [`MetaKey::Recount`].
+    pub(crate) may_recount: bool,
 }
 
 impl Volume {
@@ -89,6 +92,8 @@ impl Volume {
             trash: None,
             erasures: BTreeMap::new(),
             mended: None,
+            recounts: crate::recount::Recounts::default(),
+            may_recount: false,
         };
         let mut metadata: BTreeMap<_, _> = metadata.into_iter().collect();
         for (&key, value) in &metadata {
@@ -112,6 +117,11 @@ impl Volume {
             volume.last_junction = volume.applied;
         }
         Ok((volume, metadata))
+    }
+
+    /// Lets later plans store what this cluster version allows.
+    pub fn note_version(&mut self, version: emberfs_types::Version) {
+        self.may_recount = version >= emberfs_types::Version::V5;
     }
 
     /// Notes the epochs that began with an accepted loss, so that no lost file's number is used again.
@@ -209,6 +219,12 @@ impl Volume {
                 Change::PutMeta(key, value) => self.put_meta(*key, value)?,
                 Change::RemoveMeta(MetaKey::Orphan(inode)) => _ = self.orphans.remove(inode),
                 Change::RemoveMeta(MetaKey::Erasure(tag)) => _ = self.erasures.remove(tag),
+                Change::RemoveMeta(MetaKey::Recount(inode)) => self.recounts.remove(*inode),
+                &Change::Write { inode, offset, .. } => {
+                    let len = ahead.iter().map(Bytes::len).sum::<usize>() + edit.data.len();
+                    self.recounts.note_write(inode, offset, len);
+                }
+                &Change::Punch { inode, start, .. } => self.recounts.note_punch(inode, start),
                 Change::RemoveMeta(MetaKey::Junction(volume)) => self.junctions.remove(*volume),
                 _ => {}
             }
@@ -225,6 +241,7 @@ impl Volume {
             MetaKey::NextInode => self.numbers.restore(read_meta(value)?),
             MetaKey::Usage => self.space.used = read_meta(value)?,
             MetaKey::Mended => self.mended = Some(read_meta(value)?),
+            MetaKey::Recount(inode) if self.recounts.can_add(inode) => self.recounts.add(inode),
             MetaKey::Quota => self.space.quota = read_meta(value)?,
             MetaKey::NextVolume => self.next_number = read_meta(value)?,
             MetaKey::Orphan(inode) => {

@@ -249,6 +249,8 @@ pub enum MetaKey {
     Erasure(u64),
     /// The latest of those times.
     LastErasure,
+    /// Says that a file's [`Inode::stored`] is too high, and is to be counted again. Since version 5.
+    Recount(InodeId),
     /// Stands in for what the next release will add, in the build that `make next` makes.
     #[cfg(feature = "next-version")]
     NextVersion,

@@ -230,7 +230,7 @@ impl Primary {
     }
 
     /// Appends a change that no call has asked for, once no node has a lease on what it touches.
-    fn try_change<J: Journal, S>(
+    pub(super) fn try_change<J: Journal, S>(
         &mut self,
         edit: Edit,
         touches: &[InodeId],

@@ -9,10 +9,14 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Errno, InodeId, Instant, SharedArea, Usage, VolumeSpace};
+use emberfs_fs::Miss;
+use emberfs_types::{
+    Change, Edit, Errno, InodeId, Instant, Journal, MetaKey, SharedArea, Usage, VolumeSpace,
+};
 
 use super::execute::Outcome;
-use super::{Job, Primary};
+use super::orphans::BUSY;
+use super::{Env, Job, Primary};
 
 /// Writes must wait for their answer once the quota has fewer bytes left than this. It is twice
 /// what one node may have written under leases, or the full logs of thirty processes.
@@ -60,6 +64,24 @@ impl Primary {
             self.is_over_quota_until = now + REFUSAL_LASTS;
         }
         Some(Outcome::plain(Err(Errno::EDQUOT), self.commits.last()))
+    }
+
+    /// Goes on counting a file whose cut could not. That must follow each fetch of its map, whose
+    /// result is kept only for calls.
+    pub(super) fn recount<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
+        let Some(inode) = self.fs.recounting().filter(|_| self.is_staying()) else { return };
+        env.shared.wake_at(env.shared.now + BUSY);
+        let edit = match self.fs.recount(env.area) {
+            Ok(None) => return,
+            Ok(Some(edit)) => edit,
+            Err(Miss::Damaged(damage)) if env.replicator.is_unrepairable(damage) => {
+                Edit::of([Change::RemoveMeta(MetaKey::Recount(inode))])
+            }
+            Err(miss) => return self.handle_miss(miss, env),
+        };
+        if self.can_append(0, env) {
+            self.try_change(edit, &[inode], env);
+        }
     }
 
     /// Whether the quota may allow this usage once the orphans that nobody has open are reclaimed.
