@@ -182,7 +182,9 @@ impl SealKeys {
 }
 
 fn read_text(file: &Path) -> Result<String, Error> {
-    std::fs::read_to_string(file).map_err(|error| wrong(file, &error.to_string()))
+    std::fs::read(file)
+        .and_then(emberfs_types::text::decode)
+        .map_err(|error| wrong(file, &error.to_string()))
 }
 
 fn wrong(file: &Path, why: &str) -> Error {
