@@ -23,6 +23,12 @@ A seal therefore names its key's number, and an entry under a later key is an er
 
 `a_stolen_seal_key_forges_nothing_once_it_has_been_rotated_under_load` forges an entry before the rotation and after it. It hands a volume around after each node's step, beside deliveries.
 
+## Attack
+
+An independent test rotated twice under deliveries, with a node cut off from etcd, a node restarted on the old file, old copies of the administrator's directory, and a snapshot of etcd from before. Nothing was lost.
+It found that `keys reload` took a retired key back, and by reading that a repeated `migrate` wrote the first key over a later one. Both are fixed, the second without a test.
+A writer to etcd can stop listings with a seal that names a later key, as it already could with another cluster's id.
+
 ## Cost
 
 An entry that was written with both seals costs its next swap one more round trip. A snapshot of etcd from before the rotation counts as an empty map.

@@ -47,3 +47,5 @@ The expected failure is now `a_cut_amid_more_pieces_than_its_reads_can_map_is_co
 `the_quota_gets_its_room_back_from_cold_disks_and_after_a_handover` runs the engine.
 
 The room comes back a little after the call. At most 4,096 files of a volume await a pass, and a file that reaches the trash first keeps its count there.
+
+An independent test halved a file of 2.6 million pieces on real nodes, beside two writers, and killed the primary. The count was exact a second after the takeover. It ran no backup meanwhile.

@@ -72,7 +72,8 @@ pub enum Error {
     /// An entry is sealed only with a later key than those in `seal.key`.
     #[error(
         "the map is sealed with a later key than this `seal.key` has: copy that file from a node that \
-         works, and run `emberfs keys reload`"
+         works, and run `emberfs keys reload`. If the key has not been changed, an entry is forged: \
+         delete from etcd the one whose `seal` names another key"
     )]
     RetiredKey,
     /// A swap named a volume that was never created.

@@ -145,7 +145,7 @@ impl SealKeys {
         self.cluster
     }
 
-    fn last_number(&self) -> u32 {
+    pub(crate) fn last_number(&self) -> u32 {
         *self.keys.last_key_value().expect("there is a key").0
     }
 

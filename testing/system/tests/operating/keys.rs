@@ -593,8 +593,10 @@ fn a_stolen_seal_key_forges_nothing_once_it_has_been_rotated_under_load() {
     assert!(matches!(listed, Err(emberfs_map::Error::RetiredKey)), "{listed:?}");
     // Node 4 has no copy, so its entry has not been written since it started.
     assert_eq!(own.open_map().unwrap().members().unwrap().len(), 5);
-    fs::write(site.path("etc1/seal.key"), "1234\n").unwrap();
-    site.run("keys reload mnt1", 1, "keeps its present keys");
+    for wrong in [b"1234\n".into(), fs::read(thief.files.path().join("seal.key")).unwrap()] {
+        fs::write(site.path("etc1/seal.key"), wrong).unwrap();
+        site.run("keys reload mnt1", 1, "keeps its present keys");
+    }
     site.copy("seal.key", 1);
     hand_around(&site);
     site.servers.clear();
