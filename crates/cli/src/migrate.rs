@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use emberfs_admin::Config;
 use emberfs_daemon::MigratingDirs;
-use emberfs_map::{Entry, Location, MigrationProgress, Nonces, SealKey};
+use emberfs_map::{Entry, Location, MigrationProgress, Nonces, SealKey, SealKeys};
 use emberfs_types::{ClusterId, MemberState, Version};
 use serde::{Deserialize, Serialize};
 use toml_edit::{DocumentMut, value};
@@ -71,6 +71,14 @@ impl Migration {
         );
         migration.version = migration.version.max(Version::OLDEST_RUNNABLE);
         Ok(migration)
+    }
+
+    /// A migration may be repeated after the key has been changed.
+    fn install_key(&self, file: &Path) -> Result<()> {
+        if SealKeys::read(file, Some(self.id())).is_ok() {
+            return Ok(());
+        }
+        files::write(file, &self.seal_key().to_text(), SECRET)
     }
 
     fn seal_key(&self) -> SealKey {
@@ -150,7 +158,7 @@ fn migrate_map(dir: &Path) -> Result<()> {
     let mut stored = ClusterSpec::load(dir)?;
     if let Location::Etcd(etcd) = &mut stored.map {
         let key_file = etcd.seal_key.insert(dir.join(SEAL_KEY_FILE));
-        files::write(key_file, &migration.seal_key().to_text(), SECRET)?;
+        migration.install_key(key_file)?;
     }
     let (cluster_id, first_version) = (Some(migration.id()), Some(migration.version));
     ClusterSpec { cluster_id, first_version, migrated: true, ..stored }.save(dir)?;
@@ -214,7 +222,7 @@ fn migrate_node(migration: &Migration, file: &Path) -> Result<()> {
     settings["first_version"] = value(i64::from(migration.version.0));
     settings["migrated"] = value(true);
     if has_seals {
-        files::write(&file.with_file_name(SEAL_KEY_FILE), &migration.seal_key().to_text(), SECRET)?;
+        migration.install_key(&file.with_file_name(SEAL_KEY_FILE))?;
         settings["map"]["etcd"]["seal_key"] = value(SEAL_KEY_FILE);
     }
     let before = fs::metadata(&file)?;

@@ -479,7 +479,9 @@ impl Map for Etcd {
     fn reload_seal_keys(&self) -> Result<(), Error> {
         let keys = self.seal_file.as_ref().map(|file| SealKeys::read(file, self.cluster));
         let keys = keys.transpose()?;
-        if keys.as_ref().map(SealKeys::last_number) < self.keys().as_ref().map(SealKeys::last_number) {
+        if keys.as_ref().map(SealKeys::last_number)
+            < self.keys().as_ref().map(SealKeys::last_number)
+        {
             return Err(Error::Settings("`seal_key` is older than the key that is in use".into()));
         }
         *self.seal_keys.lock().expect("copying does not panic") = keys;
