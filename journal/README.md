@@ -77,6 +77,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [File leases are held by nodes, and survive a takeover by validation](file-leases.md)
 - [What an fsync covers on another machine](numbered-losses.md)
 - [A hot file: move the lease, or send the operation?](hot-files.md)
+- [A lock belongs to a family, and callers have one owner](lock-families.md)
 - [Fair locks that add no deadlock](lock-fairness.md)
 - [Passing a lock on without a commit](lock-handover.md)
 
@@ -669,6 +670,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [TL3. A fenced holder's descriptors still wrote in its children](bugs/tl3-losers-child-writes.md)
 - [XF1 to XF3. Two gaps and a needless error in the fences of inherited descriptors](bugs/xf1-gaps-in-loans.md)
 - [YL1 to YL3. What the inspection of lenders missed, and what it cost](bugs/yl1-more-gaps-in-loans.md)
+- [TL3f and its kin. A holder's children wrote on after its lock had passed on](bugs/tl3f-children-write-on.md)
+- [E10c again. A lock handed an uncommitted write on to its next holder](bugs/e10c-unlock-waits.md)
 - [YC1. A node that started with a revoked certificate never takes its tenure](bugs/yc1-revoked-at-its-start.md)
 - [ZF3. A second undelete doubles a message that was delivered by link](bugs/zf3-undelete-doubles-a-linked-message.md)
 - [A second after a takeover, one late heartbeat failed a call](bugs/one-late-heartbeat-fails-a-call.md)

@@ -166,11 +166,8 @@ fn open(
     let recovery_table = MappedRecoveryTable::open(&config.runtime_dir())
         .map_err(|error| Error::Log("recovery table", error))?;
     let engine_cache = config.cache_bytes() / ENGINE_CACHE_SHARE;
-    let node_state = NodeState::new(engine_cache, &recovery_table).resuming(kept);
-    node_state.date_processes_by(|it| {
-        if it.pid == std::process::id() { Some(now()) } else { emberfs_fuse::thread_start(it.pid) }
-    });
-    node_state.find_ancestors_by(emberfs_host::nearest_ancestors);
+    let kernel = std::sync::Arc::new(crate::kernel::Kernel::default());
+    let node_state = NodeState::new(engine_cache, &recovery_table, kernel).resuming(kept);
     node_state.totals().set_rebuild_floor(u64::from(config.rebuild_floor_mb) * 1_000_000);
     let drives = slow_disks::spin_up(config, node_state.totals())?;
 

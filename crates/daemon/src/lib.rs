@@ -36,6 +36,7 @@ mod identity;
 mod inheritance;
 mod journal_check;
 mod journal_place;
+mod kernel;
 mod metrics;
 mod migration;
 pub mod mount_point;

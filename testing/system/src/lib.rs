@@ -1,9 +1,13 @@
 //! Finds the programs for the tests in `tests/`, which run them on real clusters.
 
+mod older_child;
+
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::LazyLock;
 use std::{env, thread};
+
+pub use older_child::OlderChild;
 
 /// The path of the `emberfs` command under test. It is in the directory that `EMBERFS_BUILD` names,
 /// or else in that of the test's own profile.

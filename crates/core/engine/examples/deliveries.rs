@@ -52,7 +52,11 @@ impl Node {
         let (journal, recovered) = (NullJournal(flushed), Recovered::default());
         let engine = Engine::new(
             config,
-            &NodeState::new(cache_bytes, &recovery_table),
+            &NodeState::new(
+                cache_bytes,
+                &recovery_table,
+                std::sync::Arc::new(emberfs_engine::Unrelated),
+            ),
             journal,
             worker.reader(),
             recovery_table,

@@ -1,5 +1,5 @@
 //! Backpressure for large writes, so that they do not delay mail. The daemon passes every call
-//! through here on its way to the engine.
+//! through here, by [`Engine::admit`].
 //!
 //! A record waits for all earlier records: in the engine, on the link and on the replica. If large
 //! writes were admitted as they arrived, a few kilobytes of mail would often queue behind
@@ -19,8 +19,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use emberfs_types::{Arrival, Call, CallId, Instant, Op, ProcessId, VolumeId};
+use emberfs_types::{
+    Arrival, Call, CallId, Instant, Journal, Op, PageCacheRole, ProcessId, RecoveryTable,
+    SharedArea, VolumeId,
+};
 use rustc_hash::FxHashMap;
+
+use crate::Engine;
 
 /// A share ends with the write, or the fragment, that takes it to this size.
 const SHARE: usize = 64 << 10;
@@ -52,32 +57,23 @@ const LIGHT_PER_BYTE: Duration = Duration::from_nanos(500);
 /// A write's record is sent within this time, even if no `fsync` follows.
 const SENT_WITHIN: Duration = Duration::from_micros(500);
 
-/// What is to be handed to the engine next.
-#[derive(Debug)]
-pub enum Admitted {
-    /// A call.
-    Call(CallId, Call),
-    /// For [`Engine::handle_fragment`](crate::Engine::handle_fragment).
-    Fragment(Fragment),
-}
-
-/// Part of a write that is still held.
-#[derive(Debug)]
-pub struct Fragment {
-    pub(crate) volume: VolumeId,
-    pub(crate) data: Bytes,
-    pub(crate) range: Range<usize>,
+/// What enters next.
+enum Admitted {
+    Call(CallId, Call, PageCacheRole),
+    /// Part of a write that is still held.
+    Fragment(VolumeId, Bytes, Range<usize>),
 }
 
 struct Held {
     id: CallId,
     call: Call,
+    role: PageCacheRole,
     /// How much of its data has entered in fragments.
     entered: usize,
 }
 
 /// Where heavy writes wait.
-pub struct Admission {
+pub(crate) struct Admission {
     share: usize,
     /// For each process that has written, the time at which its token bucket will be full again.
     paid: FxHashMap<ProcessId, Instant>,
@@ -104,8 +100,7 @@ impl Default for Admission {
 }
 
 impl Admission {
-    /// Uses another share size, so that tests can treat small writes as large ones.
-    pub fn with_share(share: usize) -> Self {
+    fn with_share(share: usize) -> Self {
         let (paid, held, admitted, pause_ends, throttle_ends, share_ends) = Default::default();
         let (light_sent, share_sent) = Default::default();
         Self {
@@ -124,7 +119,7 @@ impl Admission {
     }
 
     /// Takes a call, which comes out of [`Self::pop`] now or after [`Self::admit_share`].
-    pub fn push(&mut self, id: CallId, call: Call, now: Instant) {
+    fn push(&mut self, id: CallId, call: Call, role: PageCacheRole, now: Instant) {
         let Call { caller, handle, .. } = &call;
         self.admit_all(|held| {
             held.caller.process == caller.process || (handle.is_some() && held.handle == *handle)
@@ -140,12 +135,12 @@ impl Admission {
                     self.pause_ends = Some(now + PAUSE);
                 }
             } else if call.arrival == Arrival::Waiting {
-                return self.held.push_back(Held { id, call, entered: 0 });
+                return self.held.push_back(Held { id, call, role, entered: 0 });
             } else {
                 self.share_sent = now + SENT_WITHIN;
             }
         }
-        self.admitted.push_back(Admitted::Call(id, call));
+        self.admitted.push_back(Admitted::Call(id, call, role));
     }
 
     /// Admits the held writes of a process that has exited. The engine must get them before it
@@ -160,19 +155,10 @@ impl Admission {
         self.admit_all(|held| held.caller.process == process);
     }
 
-    /// Whether any write of a process is being held.
-    pub fn holds_write_of(&self, process: ProcessId) -> bool {
-        self.held.iter().any(|it| it.call.caller.process == process)
-    }
-
-    /// Whether any call has yet to reach the engine.
-    pub fn holds_any(&self) -> bool {
-        !self.held.is_empty() || !self.admitted.is_empty()
-    }
-
     fn admit_all(&mut self, wanted: impl Fn(&Call) -> bool) {
         while let Some(at) = self.held.iter().position(|held| wanted(&held.call)) {
-            self.admitted.extend(self.held.remove(at).map(|it| Admitted::Call(it.id, it.call)));
+            self.admitted
+                .extend(self.held.remove(at).map(|it| Admitted::Call(it.id, it.call, it.role)));
         }
     }
 
@@ -194,7 +180,7 @@ impl Admission {
     }
 
     /// Admits the next share, if it is due.
-    pub fn admit_share(&mut self, now: Instant) {
+    fn admit_share(&mut self, now: Instant) {
         if now < self.deadline() {
             return;
         }
@@ -206,11 +192,11 @@ impl Admission {
             let range = held.entered..write.data.len().min(held.entered + self.share);
             bytes += range.len();
             if range.end == write.data.len() {
-                self.admitted.push_back(Admitted::Call(held.id, held.call));
+                self.admitted.push_back(Admitted::Call(held.id, held.call, held.role));
             } else {
                 held.entered = range.end;
                 let (volume, data) = (held.call.file.volume, write.data.clone());
-                self.admitted.push_back(Admitted::Fragment(Fragment { volume, data, range }));
+                self.admitted.push_back(Admitted::Fragment(volume, data, range));
                 self.held.push_front(held);
             }
         }
@@ -229,9 +215,51 @@ impl Admission {
         self.light_sent < now && now < self.share_sent
     }
 
-    /// What the engine is to have next.
-    pub fn pop(&mut self) -> Option<Admitted> {
+    fn pop(&mut self) -> Option<Admitted> {
         self.admitted.pop_front()
+    }
+}
+
+impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
+    /// Takes a call as [`Self::handle_call_with_role`] does, unless it is a heavy write that must wait for its share.
+    pub fn admit(&mut self, id: CallId, call: Call, role: PageCacheRole) {
+        self.admission.push(id, call, role, self.shared.now);
+        self.take_admitted();
+    }
+
+    /// When [`Self::admit_share`] next has anything to do.
+    pub fn share_deadline(&self) -> Instant {
+        self.admission.deadline()
+    }
+
+    /// Admits the next share of heavy writes, if it is due. It should follow the turn's other inputs.
+    pub fn admit_share(&mut self) {
+        self.admission.admit_share(self.shared.now);
+        self.take_admitted();
+    }
+
+    /// Uses another size of share, so that tests can treat small writes as large ones.
+    pub fn set_share(&mut self, share: usize) {
+        self.admission = Admission::with_share(share);
+    }
+
+    /// The processes whose writes wait for a share.
+    pub fn throttled(&self) -> impl Iterator<Item = ProcessId> {
+        self.admission.held.iter().map(|it| it.call.caller.process)
+    }
+
+    /// Takes a fragment of a write whose call is yet to come. It is of use only to a primary here.
+    pub fn send_ahead(&mut self, volume: VolumeId, data: &Bytes, range: Range<usize>) {
+        self.with_primary(volume, |primary, env| primary.send_ahead(data, range, env));
+    }
+
+    pub(crate) fn take_admitted(&mut self) {
+        while let Some(admitted) = self.admission.pop() {
+            match admitted {
+                Admitted::Call(id, call, role) => self.handle_call_with_role(id, call, role),
+                Admitted::Fragment(volume, data, range) => self.send_ahead(volume, &data, range),
+            }
+        }
     }
 }
 
@@ -265,12 +293,12 @@ mod tests {
     /// The callers of what enters in a turn that brings `calls`.
     fn turn<const N: usize>(admission: &mut Admission, now: Instant, calls: [Call; N]) -> Vec<u32> {
         for call in calls {
-            admission.push(CallId(0), call, now);
+            admission.push(CallId(0), call, PageCacheRole::Bypassed, now);
         }
         admission.admit_share(now);
         let pid = |admitted| match admitted {
-            Admitted::Call(_, call) => call.caller.process.pid,
-            Admitted::Fragment(_) => FRAGMENT,
+            Admitted::Call(_, call, _) => call.caller.process.pid,
+            Admitted::Fragment(..) => FRAGMENT,
         };
         std::iter::from_fn(|| admission.pop()).map(pid).collect()
     }

@@ -11,6 +11,7 @@ use emberfs_types::{
     Op, ProcessId, RecoveryTable, Reply, SharedArea,
 };
 
+use crate::callers::Reliant;
 use crate::primary::Env;
 use crate::{Config, Engine};
 
@@ -25,11 +26,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         let Config { trusts_clock, confirm_within, .. } = self.shared.config;
         self.shared.generations =
             (trusts_clock || !confirm_within.is_zero()).then_some(generations);
-    }
-
-    /// Invalidates all that local processes have cached from this shard.
-    pub fn revoke_cached(&self) {
-        self.shared.revoke_all();
     }
 
     fn validity(&self, topics: &[Topic<'_>], until: Instant) -> Option<Validity> {
@@ -90,7 +86,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
             return Some((Some((target, Kind::Directory)), self.map_validity()?));
         }
         if self.writers.refuses_reads(caller.process, dir.volume)
-            || self.writers.is_in_doubt(caller.process, dir.volume, self.shared.now)
+            || self.writers.is_in_doubt(&Reliant::reader(caller, dir.volume))
         {
             return None;
         }
@@ -121,7 +117,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
         {
             return Some((Reply::Found(file, inode), self.map_validity()?));
         }
-        if self.writers.may_refuse_reads(caller.process, file, self.shared.now) {
+        if self.writers.may_refuse_reads(caller, file) {
             return None;
         }
         if !self.serves(file) {
@@ -167,9 +163,13 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
     }
 
     fn allow_first_logged_write(&mut self, process: ProcessId, file: FileId) -> bool {
-        self.primaries.contains_key(&file.volume)
+        let is_allowed = self.primaries.contains_key(&file.volume)
             && !self.writers.may_be_fenced(process, file)
-            && self.allow_logging(file)
+            && self.allow_logging(file);
+        if is_allowed {
+            self.shared.callers.changes().note_logging(process, file.volume);
+        }
+        is_allowed
     }
 
     fn permits(&self, caller: &Caller, inode: &Inode, mask: u8) -> bool {

@@ -4,16 +4,19 @@
 //! lost (R6). So a close sends nothing. Its error lifts no fence, since few programs look at it.
 //!
 //! An exit's close cannot fail, since nobody would see that. The library *checks* the exit first.
+//!
+//! The release of a lock waits in the same way for its holder's changes in other volumes.
 
 use emberfs_types::{
     Answer, CALL_DEADLINE, CallId, EioCause, FileId, Handle, Instant, Journal, LATE, Position,
     ProcessId, RecoveryTable, Reply, SharedArea, VolumeId,
 };
 
-use crate::Engine;
+use crate::callers::ChangeNumber;
 use crate::fencing::Unconfirmed;
 use crate::message::RequestId;
 use crate::stalls::Stall;
+use crate::{Engine, Output};
 
 /// The close of a descriptor, or the end of a program.
 #[derive(Clone, Copy, Debug)]
@@ -35,12 +38,27 @@ impl Close {
     }
 }
 
+/// A lock's release that waits until the changes which have returned to a holder in another volume are committed.
+#[derive(Clone, Copy, Debug)]
+pub struct CommitWait {
+    /// That other volume.
+    pub volume: VolumeId,
+    pub(crate) process: ProcessId,
+    /// The pending change that holds the release meanwhile, and the lock's volume.
+    pub(crate) holds: (ChangeNumber, VolumeId),
+}
+
+#[derive(Clone, Copy)]
+enum Waiter {
+    Call(CallId),
+    ExitCheck(CallId),
+    Release(CommitWait),
+}
+
 /// A close, and what it still waits for in each volume.
 pub(crate) struct WaitingClose {
-    id: CallId,
+    waiter: Waiter,
     pub close: Close,
-    /// It is the check of an exit.
-    is_check: bool,
     /// The restart or freeze that it may have waited through. That counts only while the primary is silent.
     pub behind: Option<Stall>,
     left: Vec<(VolumeId, Stage)>,
@@ -58,7 +76,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Takes a close, after the process's logged writes. Gives its answer, unless it must wait. The
     /// answer then comes as that of a call.
     pub fn handle_close(&mut self, id: CallId, close: Close) -> Option<Answer> {
-        self.begin_close(id, close, false)
+        close.open.is_none().then(|| self.end_lock_files(close.process));
+        self.begin_close(close, Waiter::Call(id))
     }
 
     /// As [`Self::handle_close`], for a process that is about to exit or `exec`. It fails if one of the
@@ -69,7 +88,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         process: ProcessId,
         began: Instant,
     ) -> Option<Answer> {
-        self.begin_close(id, Close { process, open: None, began }, true)
+        self.begin_close(Close { process, open: None, began }, Waiter::ExitCheck(id))
     }
 
     /// The processes whose changes have returned, and are not known to be committed. Some come repeatedly.
@@ -82,7 +101,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.writers.has_unreported_loss(process)
     }
 
-    fn begin_close(&mut self, id: CallId, close: Close, is_check: bool) -> Option<Answer> {
+    fn begin_close(&mut self, close: Close, waiter: Waiter) -> Option<Answer> {
         let routes = match close.open {
             Some((file, _)) => self.routes.range(file.volume..=file.volume),
             None => self.routes.range(..),
@@ -91,27 +110,60 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             .map(|(&volume, route)| (volume, Stage::Logged(route.logged_writes_of(&close))))
             .collect();
         let behind = self.shared.stalls.before_close(close.process, close.began);
-        let mut waiting = WaitingClose { id, close, is_check, behind, left };
+        let mut waiting = WaitingClose { waiter, close, behind, left };
         let answer = self.poll_close(&mut waiting);
         self.closes.extend(answer.is_none().then_some(waiting));
         answer
     }
 
+    pub(crate) fn await_commit(&mut self, wait @ CommitWait { volume, process, .. }: CommitWait) {
+        let close = Close { process, open: None, began: self.shared.now };
+        let logged = self.routes.get(&volume).map(|it| it.logged_writes_of(&close));
+        let left = vec![(volume, Stage::Logged(logged.unwrap_or_default()))];
+        self.closes.push(WaitingClose { waiter: Waiter::Release(wait), close, behind: None, left });
+    }
+
+    /// Lets a release go on. The process's next one need not ask here, if it has nothing left in this volume.
+    fn end_commit_wait(
+        &mut self,
+        CommitWait { volume, process, holds }: CommitWait,
+        close: &Close,
+    ) {
+        let may_write = self.writers.handles().has_any_of(process, volume)
+            || self.routes.get(&volume).is_some_and(|it| it.has_call_of(process))
+            || self.holds_close(close, volume, &mut Stage::Logged(Vec::new()));
+        if !may_write {
+            self.shared.callers.changes().note_committed(process, volume);
+        }
+        self.shared.callers.changes().end(holds.0);
+        self.shared.outputs.push_back(Output::Wake(holds.1));
+    }
+
     /// Answers the closes whose changes are committed or lost, or whose time is up.
     pub(crate) fn finish_closes(&mut self) {
         for mut waiting in std::mem::take(&mut self.closes) {
-            match self.poll_close(&mut waiting) {
-                Some(answer) => self.shared.answer(waiting.id, answer),
-                None => self.closes.push(waiting),
+            match (self.poll_close(&mut waiting), waiting.waiter) {
+                (Some(answer), Waiter::Call(id) | Waiter::ExitCheck(id)) => {
+                    self.shared.answer(id, answer);
+                }
+                (Some(_), Waiter::Release(wait)) => self.end_commit_wait(wait, &waiting.close),
+                (None, _) => self.closes.push(waiting),
             }
         }
     }
 
     fn poll_close(
         &mut self,
-        WaitingClose { close, is_check, behind, left, .. }: &mut WaitingClose,
+        WaitingClose { waiter, close, behind, left }: &mut WaitingClose,
     ) -> Option<Answer> {
-        left.retain_mut(|(volume, stage)| self.holds_close(close, *volume, stage));
+        // An exit also waits for the end of its lock files. A release must not, since those may wait for it.
+        let is_exit = close.open.is_none() && !matches!(waiter, Waiter::Release(_));
+        let is_check = matches!(waiter, Waiter::ExitCheck(_));
+        left.retain_mut(|(volume, stage)| {
+            self.holds_close(close, *volume, stage)
+                || (is_exit
+                    && self.routes.get(volume).is_some_and(|it| it.is_disowning_for(close.process)))
+        });
         let cutoffs = left.iter().map(|(volume, _)| self.routes[volume].cutoff());
         let is_silent = left.iter().all(|&(volume, _)| self.is_primary_silent(volume));
         let began =
@@ -142,10 +194,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             Some((file, _)) if !left.is_empty() => {
                 Err(EioCause::Timeout.report(file, close.process.pid))
             }
-            None if *is_check && self.writers.has_unreported_loss(close.process) => {
+            None if is_check && self.writers.has_unreported_loss(close.process) => {
                 Err(EioCause::Fenced.report(FileId::ROOT, close.process.pid))
             }
-            None if *is_check && !left.is_empty() => {
+            None if is_check && !left.is_empty() => {
                 Err(EioCause::Timeout.report(FileId::ROOT, close.process.pid))
             }
             _ => Ok(Reply::Done),
@@ -166,7 +218,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             }
             Stage::Made(appended, leased) => {
                 appended.is_some_and(|last| self.writers.has_appended_upto(volume, last))
-                    || (close.open.is_none() && route.is_disowning_for(close.process))
                     || route.leased_writes().next().is_some_and(|first| Some(first) <= *leased)
             }
         }

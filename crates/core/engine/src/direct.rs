@@ -31,7 +31,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         may_be_direct.then_some(())?;
         let Self { shared, replicator, area, writers, routes, primaries, .. } = self;
         let primary = primaries.get_mut(&call.file.volume)?;
-        let session = routes.get_mut(&call.file.volume)?.needs_no_message(call, writers, shared)?;
+        let session =
+            routes.get_mut(&call.file.volume)?.needs_no_message((call, role), writers, shared)?;
         let env = &mut Env { shared, replicator, area, handles: writers.handles() };
         let answer = primary.answer_at_once(session, call, env)?;
         if let (Op::Open { .. }, Some(handle), Ok(_)) = (&call.op, call.handle, &answer) {

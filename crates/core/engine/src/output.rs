@@ -6,7 +6,7 @@ use emberfs_types::{
 };
 
 use crate::message::{CloseCheck, RequestId};
-use crate::{Inspection, Message, RefusedRead};
+use crate::{CommitWait, Inspection, Message, RefusedRead, Search};
 
 /// Something for the daemon to do. Outputs are to be taken in the order given.
 #[derive(Debug)]
@@ -20,8 +20,11 @@ pub enum Output {
     /// machines wait until the daemon reports back with [`Engine::handle_invalidated`](crate::Engine::handle_invalidated).
     Invalidation(Invalidation),
     /// Have every shard hand in, or decline, the changes that a process has begun through the
-    /// library. Its lock is released only after the daemon has called [`Engine::handle_drained`](crate::Engine::handle_drained).
+    /// library. Its lock is released only after the daemon has reported [`HostEvent::Drained`](crate::HostEvent::Drained).
     Drain(Drain),
+    /// Give [`HostEvent::AwaitCommit`](crate::HostEvent::AwaitCommit) to the engine of this volume's shard, once that has
+    /// been handed the writes that have been logged so far.
+    AwaitCommit(CommitWait),
     /// Call [`Engine::wake_route`](crate::Engine::wake_route) on the engine of this volume's shard. This only
     /// saves time.
     Wake(VolumeId),
@@ -29,15 +32,16 @@ pub enum Output {
     Relay(ShardId, NodeId, Message),
     /// A lock that calls are queueing for has changed hands. This is a hint for scheduling only.
     LockPassed,
-    /// Find out which open files a process has. Its calls wait until the daemon
-    /// reports back with [`Engine::handle_inspected`](crate::Engine::handle_inspected).
+    /// Look at one process. Calls wait for [`HostEvent::Inspected`](crate::HostEvent::Inspected).
     Inspect(Inspection),
-    /// Give this to [`Engine::handle_seen_refusal`](crate::Engine::handle_seen_refusal) before any later answer, unless its thread is in the
+    /// Look at all processes, and report back with [`HostEvent::Searched`](crate::HostEvent::Searched).
+    Search(Search),
+    /// Report a process's exit like a caller's, although it may have made no call or may have exited already.
+    Watch(ProcessId),
+    /// Report [`HostEvent::SeenRefusal`](crate::HostEvent::SeenRefusal) before any later answer, unless its thread is in the
     /// library's upgrade of a descriptor, which keeps the error from the program.
     CheckRefusal(RefusedRead),
-    /// Give [`Engine::handle_ancestors`](crate::Engine::handle_ancestors) the ancestors of a process, unless it has exited.
-    FindAncestors(ProcessId),
-    /// Call [`Engine::handle_no_sleepers`](crate::Engine::handle_no_sleepers) if it is certain that no thread
+    /// Report [`HostEvent::NoSleepers`](crate::HostEvent::NoSleepers) if it is certain that no thread
     /// waits in the kernel behind this change.
     FindSleepers(QueueHead),
     /// Make every process wait for its next write to each file, and hand in what they have logged before
@@ -63,9 +67,9 @@ pub enum Output {
 pub struct Drain {
     /// The process, which is closing a locked file or has exited.
     pub process: ProcessId,
-    /// A live holder's lock file is about to be removed. Each engine must first [revoke](crate::Engine::revoke_cached)
+    /// A live holder's lock file is about to be removed. Each engine must first revoke
     /// what that process could still read without meeting its fence.
-    pub follows_fence: bool,
+    pub(crate) follows_fence: bool,
     pub(crate) volume: VolumeId,
     pub(crate) id: RequestId,
     pub(crate) close_check: Option<CloseCheck>,

@@ -52,15 +52,15 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         let mut lease = open.then(|| self.replicator.lease(volume))?;
         if !self.trusts_clock() {
             let own = trusted_until(volume, &self.shared.config, &self.replicator);
-            lease = lease.min(own).min(self.writers.lock_holders.others_trusted_until(volume));
+            lease = lease.min(own).min(self.shared.callers.others_trusted_until(volume));
         }
-        Some((epoch, self.writers.lock_holders.give_permit(volume, lease, self.shared.now)?))
+        Some((epoch, self.shared.callers.give_permit(volume, lease, self.shared.now)?))
     }
 
     /// Takes word that processes can use only the permits that were given since this was last called. A
     /// session whose inheritable lock is lost is not replaced until the others are withdrawn, or have ended.
     pub fn handle_permits_published(&mut self) {
-        self.writers.lock_holders.note_permits_published(self.shared.config.shard);
+        self.shared.callers.note_permits_published(self.shared.config.shard);
     }
 
     /// A volume's usage and quota. On a node other than the primary's they can be a renewal old,

@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use emberfs_cache::{Generations, Topic};
 use emberfs_types::{
-    Answer, CallId, Epoch, Instant, LeaseTerm, NodeId, ProcessId, Timestamp, Version, VolumeId,
+    Answer, CallId, Epoch, Instant, LeaseTerm, NodeId, Timestamp, Version, VolumeId,
 };
 
-use crate::fencing::LockHolders;
+use crate::callers::Callers;
 use crate::logging::Logging;
 use crate::message::{Body, SessionMessage};
-use crate::pending_changes::PendingChanges;
 use crate::primary::journal_space::Shortage;
 use crate::primary::pacing::Pacer;
+use crate::route::Probes;
 use crate::stalls::Stalls;
 use crate::{Config, Counters, Output, TICK};
 
@@ -22,7 +22,7 @@ pub(crate) struct Shared {
     pub config: Config,
     pub now: Instant,
     pub wall: Timestamp,
-    pub lock_holders: LockHolders,
+    pub callers: Callers,
     /// The cluster version. Nothing that a later version has added may be sent or stored.
     pub version: Version,
     pub lease_term: LeaseTerm,
@@ -35,7 +35,7 @@ pub(crate) struct Shared {
     pub generations: Option<Generations>,
     pub stalls: Stalls,
     pub pacer: Pacer,
-    pub pending_changes: PendingChanges,
+    pub probes: Probes,
     /// The volumes led here in which changes wait for room.
     pub shortages: BTreeMap<VolumeId, Shortage>,
     /// Until when writes to hot files must yield to ordinary mail, in any volume led here.
@@ -82,12 +82,6 @@ impl Shared {
     pub fn note_fences(&mut self, count: u64) {
         self.counters.fences += count;
         self.revoke_all();
-    }
-
-    pub fn find_ancestors(&mut self, process: ProcessId) {
-        if !self.pending_changes.knows_ancestors(process) {
-            self.outputs.push_back(Output::FindAncestors(process));
-        }
     }
 
     pub fn answer(&mut self, id: CallId, answer: Answer) {

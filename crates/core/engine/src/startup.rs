@@ -95,9 +95,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             recovery_table,
             config.shard,
             node_state.free_slots.clone(),
-            node_state.lock_holders.clone(),
+            node_state.callers.clone(),
             &offered,
         )?;
+        writers.set_time(now);
         writers.note_start(started, table_id);
         let mut routes: BTreeMap<_, _> =
             writers.volumes().map(|volume| (volume, Route::new(volume, now, 1))).collect();
@@ -107,7 +108,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         for (session, slots) in kept {
             let route =
                 routes.entry(session.volume).or_insert_with_key(|&it| Route::new(it, now, 1));
-            route.resume(session, slots, node_state.pending_changes.next(), now, &mut writers);
+            route.resume(session, slots, node_state.callers.changes().next(), &mut writers);
         }
         let mut replicator = Replicator::new(replication, journal, records, stored, started, now)
             .sharing(node_state.totals.clone());
@@ -117,7 +118,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 config,
                 now,
                 wall: Timestamp::default(),
-                lock_holders: node_state.lock_holders.clone(),
+                callers: node_state.callers.clone(),
                 version: Version::OLDEST_RUNNABLE,
                 lease_term: LeaseTerm::LONGEST,
                 batch: 0,
@@ -126,7 +127,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 generations: None,
                 stalls: node_state.stalls.clone(),
                 pacer: node_state.pacer.clone(),
-                pending_changes: node_state.pending_changes.clone(),
+                probes: node_state.probes.clone(),
                 shortages: BTreeMap::new(),
                 mail_until: now,
                 wake: now,
@@ -137,6 +138,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 is_stopping: false,
                 room_waits_end: Instant::NEVER,
             },
+            admission: crate::Admission::default(),
             namespace: Namespace::default(),
             routes,
             first_request_id: 1,
@@ -158,6 +160,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     pub fn set_version(&mut self, version: Version) {
         if std::mem::replace(&mut self.shared.version, version) != version {
             self.replicator.set_version(version);
+            self.writers.set_version(version);
         }
     }
 

@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use emberfs_types::{Errno, InodeId, NodeId, Position, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use crate::fencing::Guard;
+use crate::callers::Guard;
 
 /// The answer to a call that was not executed, because a lock that it relies on may have passed on. It
 /// never reaches a process.

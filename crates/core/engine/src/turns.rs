@@ -31,6 +31,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             self.wake_from_pause(now - self.shared.wake, now);
         }
         self.shared.now = now;
+        self.writers.set_time(now);
         self.shared.wall = wall;
         self.shared.batch += 1;
     }
@@ -76,19 +77,18 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.settle();
     }
 
-    /// Takes [`Admission::is_bulk_only`](crate::Admission::is_bulk_only), for the turns that follow.
-    pub const fn set_bulk_only(&mut self, is_bulk_only: bool) {
-        self.replicator.set_bulk_only(is_bulk_only);
-    }
-
     /// Runs timers and ships what the last inputs appended. Returns when it must next be called.
     pub fn turn(&mut self) -> Instant {
+        self.replicator.set_bulk_only(self.admission.is_bulk_only(self.shared.now));
         self.offer_room();
         self.resume_fetched();
         if self.shared.now >= self.shared.wake {
             self.shared.wake = Instant::NEVER;
             self.shared.stalls.forget_old(self.shared.now);
             self.writers.confine_fences();
+            if self.writers.fence_left_by_losers(self.shared.config.shard) {
+                self.shared.revoke_all();
+            }
             for route in self.routes.values_mut() {
                 route.tick(&mut self.writers, &mut self.shared);
                 route.search(&self.namespace, &mut self.shared);
@@ -117,7 +117,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             let deadline = self.replicator.turn(self.shared.now);
             if !self.settle() {
                 self.renew_cached();
-                return deadline.min(self.shared.wake);
+                let led = self.primaries.keys();
+                self.admission.look_ahead(|| led.map(|&it| self.replicator.uncommitted(it)).sum());
+                return deadline.min(self.shared.wake).min(self.writers.plan_search());
             }
         }
     }
@@ -138,10 +140,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     /// The next thing for the daemon to do.
     pub fn poll(&mut self) -> Option<Output> {
-        self.shared
-            .outputs
-            .pop_front()
-            .or_else(|| self.writers.pop_inspection().map(Output::Inspect))
+        self.shared.outputs.pop_front().or_else(|| self.writers.asks.pop_front())
     }
 
     /// The journal, for the daemon to flush.

@@ -8,6 +8,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
+use emberfs_engine::HostEvent;
 use emberfs_fuse::{PendingReply, Reader, Request, Space};
 use emberfs_host::Handles;
 use emberfs_shm_server::Server;
@@ -61,9 +62,7 @@ impl Dispatcher {
         self.read_requests(REQUESTS_PER_DRAIN)?;
         self.post_exits();
         for (shard, drain) in drains {
-            self.common
-                .mailboxes
-                .tell(shard, move |it: &mut Shard| it.engine().handle_drained(drain));
+            self.common.mailboxes.report(shard, HostEvent::Drained(drain));
         }
         Ok(())
     }

@@ -191,6 +191,11 @@ impl Mailboxes {
         self.shard(shard).post(Input::Task(Box::new(task)));
     }
 
+    /// Gives a shard's engine an event, after the writes that have been logged so far.
+    pub fn report(&self, shard: ShardId, event: emberfs_engine::HostEvent) {
+        self.tell(shard, move |it: &mut Shard| it.engine().handle_host(event));
+    }
+
     /// Has every shard run `task` in its next turn.
     pub(super) fn tell_all(&self, task: impl FnOnce(&mut Shard) + Clone + Send + 'static) {
         ShardId::all().for_each(|shard| self.tell(shard, task.clone()));

@@ -140,16 +140,16 @@ struct Probed {
 pub struct Authenticators(Mutex<FxHashMap<ProcessId, Weak<Mutex<Authenticator>>>>);
 
 impl Authenticators {
-    /// The authenticator of a process, and whether it is new.
+    /// The authenticator of a process.
     pub fn of(
         &self,
         process: ProcessId,
         pidfd: Arc<OwnedFd>,
         tenant: Tenant,
-    ) -> (SharedAuthenticator, bool) {
+    ) -> SharedAuthenticator {
         let mut all = emberfs_spin::lock(&self.0);
         if let Some(known) = all.get(&process).and_then(Weak::upgrade) {
-            return (SharedAuthenticator(known), false);
+            return SharedAuthenticator(known);
         }
         if all.len() == all.capacity() {
             all.retain(|_, authenticator| authenticator.strong_count() > 0);
@@ -160,7 +160,7 @@ impl Authenticators {
         let new = Authenticator { process, tenant, pidfd, files, view, probed, pace };
         let new = Arc::new(Mutex::new(new));
         all.insert(process, Arc::downgrade(&new));
-        (SharedAuthenticator(new), true)
+        SharedAuthenticator(new)
     }
 }
 

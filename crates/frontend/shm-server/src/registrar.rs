@@ -170,10 +170,9 @@ impl Registrar {
         let (log, file) = self.logs.create(process, reservation.id).map_err(shortage)?;
         let (version, fail_stop) = ((self.node.version)(), self.fail_stop.covers(process.pid));
         let (id, bell, now) = (reservation.id, reservation.bell, emberfs_shm::now());
-        let (authenticator, is_new) = self.node.authenticators.of(process, pidfd, tenant);
+        let authenticator = self.node.authenticators.of(process, pidfd, tenant);
         let mut channel = Box::new(Channel::new(process, reservation, log, authenticator, now));
         channel.program = program_name(process.pid);
-        channel.ancestors = is_new.then(|| emberfs_host::ancestors(process.pid)).flatten();
         if shard.send(channel).is_ok() {
             let files = ChannelFiles {
                 log: file.as_fd(),

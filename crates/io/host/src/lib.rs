@@ -1,8 +1,9 @@
 //! The machine that a node runs on: its clock, a command's output, and the processes that call the file system.
 //!
 //! The mount and the library's server both build on this crate, so that they give one name to each
-//! process and each open file. Nothing here waits for a process, which may itself be waiting for the node.
+//! process and each open file. Nothing here but [`ancestry::birth`] waits for a process, which may itself be waiting for the node.
 
+pub mod ancestry;
 mod bulk_processors;
 mod clock;
 pub mod console;
@@ -22,11 +23,8 @@ pub use fail_stop::FailStop;
 pub use handles::Handles;
 pub use idle_processors::IdleProcessors;
 pub use origin::Origin;
-pub use proc_status::{ProcStatus, ancestors};
-pub use processes::{
-    Processes, grow_descriptor_table, has_lost_its_pid, is_alive, nearest_ancestors, pid,
-    raise_descriptor_limit,
-};
+pub use proc_status::ProcStatus;
+pub use processes::{Processes, grow_descriptor_table, is_alive, pid, raise_descriptor_limit};
 pub use requirements::{Unsupported, check_kernel, check_privileges, is_uring_disabled};
 pub use sys::{lower_priority, set_time_slice};
 pub use threads::ThreadState;

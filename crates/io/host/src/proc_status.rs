@@ -87,26 +87,11 @@ impl ProcStatus {
     }
 }
 
-pub const ANCESTORS_MAX: usize = 32;
-
 /// The pid of a process's parent, or 0 if that is outside the pid namespace.
-pub fn parent(pid: u32) -> Option<u32> {
+pub fn parent_pid(pid: u32) -> Option<u32> {
     let text = fs::read(format!("/proc/{pid}/status")).ok()?;
     let mut lines = text.split_inclusive(|&byte| byte == b'\n').skip(1);
     lines.find_map(|line| value(line, b"PPid:"))?.parse().ok()
-}
-
-/// The pids of a process's ancestors. `None` if it or one of them has just ended, or if they are many.
-pub fn ancestors(mut pid: u32) -> Option<Vec<u32>> {
-    let mut pids = Vec::new();
-    while pids.len() < ANCESTORS_MAX {
-        pid = parent(pid)?;
-        if pid == 0 {
-            return Some(pids);
-        }
-        pids.push(pid);
-    }
-    None
 }
 
 /// The value in a complete line that starts with `name`.
@@ -117,13 +102,6 @@ fn value<'a>(line: &'a [u8], name: &[u8]) -> Option<&'a str> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn the_ancestors_of_a_process_begin_with_its_parent() {
-        let mut child = std::process::Command::new("true").spawn().unwrap();
-        assert_eq!(ancestors(child.id()).unwrap()[0], std::process::id());
-        child.wait().unwrap();
-    }
 
     #[test]
     fn a_process_lacks_descriptors_as_soon_as_its_pipe_has_ended() {

@@ -18,7 +18,6 @@ use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, setrlimit};
 
-use crate::proc_status::{ANCESTORS_MAX, parent};
 use crate::{ProcStatus, sys};
 
 /// Beyond this many live processes, or as many as there are descriptors for, new ones get `ENFILE`.
@@ -175,23 +174,6 @@ impl AsFd for Processes {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.exits.as_fd()
     }
-}
-
-/// A process's ancestors, from its parent up to any that has just ended. That leaves out init, which adopts
-/// orphans without lending them anything, and whose descriptors may be closed even to root.
-pub fn nearest_ancestors(process: ProcessId) -> Vec<ProcessId> {
-    let pids = std::iter::successors(parent(process.pid), |&pid| parent(pid));
-    pids.take(ANCESTORS_MAX).take_while(|&pid| pid != 1).map_while(owner_of_pid).collect()
-}
-
-/// Whether a process has ended, and another one is known to have its pid.
-pub fn has_lost_its_pid(process: ProcessId) -> bool {
-    owner_of_pid(process.pid).is_some_and(|it| it != process)
-}
-
-fn owner_of_pid(pid: u32) -> Option<ProcessId> {
-    let pidfd = pidfd_open(crate::pid(pid)?, PidfdFlags::empty()).ok()?;
-    Some(ProcessId { pid, started: rustix::fs::fstat(pidfd).ok()?.st_ino })
 }
 
 /// A process or thread id in the form that system calls take, if it can be one.

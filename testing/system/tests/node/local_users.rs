@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::Command;
 
 use emberfs_harness::{Signal, deliver, wait_for};
-use emberfs_system::EMBERFS;
+use emberfs_system::{EMBERFS, OlderChild};
 
 use crate::{assert_everywhere, config, small_cluster};
 
@@ -113,6 +113,7 @@ fn a_node_starts_and_keeps_a_live_process_fenced_although_dev_shm_is_full() {
     let cluster = small_cluster().start().unwrap();
     let (inbox, runtime_dir) = (cluster.mount(3).join("inbox"), config(&cluster, 3).runtime_dir());
     deliver(&inbox, b"kept").unwrap();
+    let mut stranger = OlderChild::start(None, false);
     let guard = fs::File::open(&inbox).unwrap();
     guard.lock().unwrap();
     let supervisor = cluster.supervisor(3).unwrap();
@@ -129,8 +130,7 @@ fn a_node_starts_and_keeps_a_live_process_fenced_although_dev_shm_is_full() {
         .spawn()
         .unwrap();
     let inbox = format!("/proc/{}/root{}", node.id(), inbox.display());
-    let is_served =
-        || Command::new("grep").args(["-qs", "kept", &inbox]).status().unwrap().success();
+    let mut is_served = || stranger.run("grep -qs kept", &inbox);
     let has_started = wait_for("the node to start or to fail", || {
         if node.try_wait().unwrap().is_some() { Some(false) } else { is_served().then_some(true) }
     });

@@ -11,6 +11,7 @@ use std::thread;
 
 use emberfs_admin::{Config, FlushMethod};
 use emberfs_harness::{Cluster, Direction, Signal, wait_for};
+use emberfs_system::OlderChild;
 use emberfs_types::ShardId;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
@@ -108,19 +109,9 @@ fn create_in_child(path: &Path) -> (File, Child) {
     (pidfd_getfd(pidfd, 3, PidfdGetfdFlags::empty()).unwrap().into(), child)
 }
 
-const SAVE: &str = "dd if=/dev/zero count=1 conv=fsync status=none 2>/dev/null && echo saved >&2";
-
-/// Whether a child can write through a descriptor and sync it. An orphan is no longer this process's descendant by then.
-fn is_saved_by_child(file: &File, is_orphan: bool) -> bool {
-    let script =
-        if is_orphan { format!("exec 3<&0; (read -r _ <&3; {SAVE}) &") } else { SAVE.into() };
-    let mut shell = Command::new("sh");
-    shell.args(["-c", &script]).stdin(Stdio::piped()).stderr(Stdio::piped());
-    let mut shell = shell.stdout(file.try_clone().unwrap()).spawn().unwrap();
-    let go_ahead = shell.stdin.take();
-    shell.wait().unwrap();
-    drop(go_ahead);
-    std::io::read_to_string(shell.stderr.take().unwrap()).unwrap() == "saved\n"
+/// Whether a child can write through the descriptor that it has been given, and sync it.
+fn can_save(child: &mut OlderChild) -> bool {
+    child.run("dd count=1 conv=fsync status=none", "if=/dev/zero")
 }
 
 #[test]
@@ -132,6 +123,9 @@ fn a_restart_fences_the_lock_holders_of_each_shard_and_nobody_else() {
     let own = File::create(cluster.mount(1).join(name(1)).with_extension("own")).unwrap();
     let (inherited, _opener) =
         create_in_child(&cluster.mount(1).join(name(1)).with_extension("lent"));
+    let (mut with_own, mut with_inherited) =
+        (OlderChild::start(Some(&own), true), OlderChild::start(Some(&inherited), false));
+    let mut strangers: Vec<_> = files.iter().map(|it| OlderChild::start(Some(it), true)).collect();
     files.iter().step_by(2).for_each(|file| file.lock().unwrap());
     cluster.kill(1).unwrap();
     cluster.start(1).unwrap();
@@ -141,15 +135,15 @@ fn a_restart_fences_the_lock_holders_of_each_shard_and_nobody_else() {
         routes.iter().all(|route| !route.unreachable).then_some(())
     })
     .unwrap();
-    assert!(!is_saved_by_child(&own, true), "a descriptor that the holder had opened");
-    assert!(!is_saved_by_child(&inherited, false), "a child of the holder");
+    assert!(!can_save(&mut with_own), "a descriptor that the holder had opened");
+    assert!(!can_save(&mut with_inherited), "a child of the holder");
     for (volume, file) in files.iter_mut().enumerate() {
-        let is_saved = is_saved_by_child(file, true);
+        let is_saved = can_save(&mut strangers[volume]);
         assert_eq!(is_saved, !volume.is_multiple_of(2), "another process in volume {volume}");
         // A lock may guard files in any volume, so its holder is fenced in all of them.
         let error = file.write_all(b"mail").and_then(|()| file.sync_all()).err();
         assert_eq!(error.and_then(|it| it.raw_os_error()), Some(libc::EIO), "in volume {volume}");
-        assert!(!is_saved_by_child(file, true), "a write has followed one that failed");
+        assert!(!can_save(&mut strangers[volume]), "a write has followed one that failed");
     }
 }
 

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
 use emberfs_harness::{Direction, wait_for};
-use emberfs_system::is_under_lazy_library;
+use emberfs_system::{OlderChild, is_under_lazy_library};
 use nix::fcntl::{FcntlArg, fcntl};
 
 use crate::{
@@ -148,39 +148,36 @@ fn a_lock_holder_cannot_write_to_another_volume_once_its_lock_may_have_passed_on
 }
 
 #[test]
-fn a_lost_fcntl_lock_does_not_fence_the_children_of_a_holder_that_has_written() {
+fn a_lost_fcntl_lock_does_not_fence_the_older_children_of_a_holder_that_has_written() {
     let cluster = cluster(3);
     let holder = inbox(&cluster, 2).unwrap();
+    let mut child = OlderChild::start(Some(&holder), false);
     rustix::fs::fcntl_lock(&holder, rustix::fs::FlockOperation::LockExclusive).unwrap();
     save(&holder, " locked").unwrap();
     cluster.kill(2).unwrap();
     cluster.start(2).unwrap();
     cluster.wait_until_healthy().unwrap();
 
-    let mut child = Command::new("touch");
-    child.arg(cluster.mount(2).join("new")).stdin(holder.try_clone().unwrap());
-    assert!(child.status().unwrap().success());
+    assert!(child.run("touch", cluster.mount(2).join("new")));
     assert_eio(holder.sync_all());
 }
 
 #[test]
-fn a_lost_lock_of_an_idle_holder_fences_its_children_only_if_it_is_the_open_files() {
+fn a_lost_lock_of_an_idle_holder_fences_its_older_children_only_if_it_is_the_open_files() {
     let cluster = cluster(3);
     let all =
         libc::flock { l_type: libc::F_RDLCK as i16, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
     // Neither is read, written or closed, which would show the node the process's name as an owner.
     let [own, shared] = [(); 2].map(|()| fs::File::open(cluster.mount(2).join("inbox")).unwrap());
+    let children = [&own, &shared].map(|it| OlderChild::start(Some(it), false));
     fcntl(&own, FcntlArg::F_SETLK(&all)).unwrap();
     fcntl(&shared, FcntlArg::F_OFD_SETLK(&all)).unwrap();
     cluster.kill(2).unwrap();
     cluster.start(2).unwrap();
     cluster.wait_until_healthy().unwrap();
 
-    let is_fenced = |inherited: fs::File| {
-        let mut child = Command::new("touch");
-        !child.arg(cluster.mount(2).join("new")).stdin(inherited).status().unwrap().success()
-    };
-    assert_eq!([own, shared].map(is_fenced), [false, true]);
+    let is_fenced = |mut child: OlderChild| !child.run("touch", cluster.mount(2).join("new"));
+    assert_eq!(children.map(is_fenced), [false, true]);
 }
 
 #[test]

@@ -237,7 +237,7 @@ impl<L: RecoveryTable> Writers<L> {
                 .any(|pair| pair[0].0 == position.epoch && position.index < pair[1].1);
             let created = self.changes.created.remove(&(volume, position));
             if !survived {
-                // The name may have led to another file by then, so no heir may use the handle either.
+                // The name may have led to another file by then, so no child may use the handle either.
                 if let Some(ProvisionalOpen { handle, .. }) = open
                     && self.handles.file(handle).is_some()
                 {

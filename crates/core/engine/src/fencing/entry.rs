@@ -19,6 +19,7 @@ pub(super) enum RecoveryEntry {
     Appended(Unconfirmed, Position),
     /// Written under a lease. Only this incarnation can deliver it.
     Leased(Unconfirmed),
+    /// Since version 5, each entry of a lock is followed by its [thread](Locker::thread) and by [when it was taken](Locker::taken).
     Lock(VolumeId, Locker),
     Fence(Scope, Fence),
     /// As [`Self::Appended`], for the change that made its second file.
@@ -56,6 +57,8 @@ pub(super) enum RecoveryEntry {
     Provisional(Unconfirmed, Position, Handle),
     /// Stands for the fences of this volume's shard that [found no room](super::overflow).
     Summary(VolumeId, Summary),
+    /// Who took a lost lock that nobody shares, or made a lost lock file in this directory. Since version 5.
+    LostOwnLock(FileId, Locker),
 }
 
 /// No file has this number, so a [`RecoveryEntry::Told`] with it is about a whole volume.
@@ -77,6 +80,7 @@ impl RecoveryEntry {
             Self::Open(_, file)
             | Self::OpenedIn(_, file, _)
             | Self::Owed(file, ..)
+            | Self::LostOwnLock(file, _)
             | Self::Told(file, _) => file.volume,
             Self::Appended(change, _)
             | Self::Created(change, _)
@@ -126,4 +130,5 @@ fn golden() {
     emberfs_golden::Golden::new("lock-thread")
         .postcard::<Option<emberfs_types::Task>>("suffix")
         .check();
+    emberfs_golden::Golden::new("lock-taken").postcard::<crate::callers::Taken>("suffix").check();
 }

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Arrival, Call, Caller, EioCause, FileId, Handle, Instant, Op, PageCacheRole, ProcessId,
-    Recipient, RecoveryTable, ShardId, VolumeId,
+    Arrival, Call, Caller, EioCause, FileId, Handle, Op, PageCacheRole, ProcessId, Recipient,
+    RecoveryTable, ShardId, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
 use super::entry::{ALL_READS, KERNEL_READS};
 use super::{RecoveryEntry, Slot, Unconfirmed, Writers};
+use crate::callers::Reliant;
 
 /// What a fence stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -150,8 +151,8 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     fn fence_volume(&mut self, volume: VolumeId) {
-        let upto = self.lock_holders.newest();
-        self.lock_holders.note_lost_change(upto);
+        let upto = self.callers.newest();
+        self.callers.note_lost_change(upto);
         self.set_fence(Scope::Volume(volume), Fence::unreported(upto));
     }
 
@@ -182,7 +183,7 @@ impl<L: RecoveryTable> Writers<L> {
         volume: VolumeId,
         writes: bool,
     ) -> Option<Fence> {
-        let loss = self.lock_holders.loss(process, volume)?;
+        let loss = self.callers.loss(process, volume)?;
         let upto = loss.upto.or((writes && !loss.is_told).then_some(self.handles.newest()))?;
         let mut fence = Fence { upto, is_reported: loss.is_told, reads: Reads::Refused };
         if let Some((own, _)) = self.fences.by_scope.get(&Scope::Process(process, volume)) {
@@ -194,7 +195,7 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Fences a process that is about to get `EIO` for a change that may or may not be made.
     pub fn fence_in_doubt(&mut self, process: ProcessId, volume: VolumeId) {
-        self.lock_holders.note_told(process);
+        self.callers.note_told(process, self.now);
         self.fence(Scope::Process(process, volume), true);
     }
 
@@ -289,7 +290,7 @@ impl<L: RecoveryTable> Writers<L> {
     /// Records which unreported fences concern only their own volume, because their process has lost no
     /// lock or has had the error for that elsewhere. That error may have come from another shard.
     pub fn confine_fences(&mut self) {
-        let is_due = |&(process, _): &_| !self.lock_holders.is_owed_error(process);
+        let is_due = |&(process, _): &_| self.callers.loser(process).is_none_or(|it| it.is_told);
         for key @ (process, volume) in
             self.fences.unconfined.extract_if(.., is_due).collect::<Vec<_>>()
         {
@@ -335,7 +336,7 @@ impl<L: RecoveryTable> Writers<L> {
         let (process, volume) = (call.caller.process, call.file.volume);
         if let Some(fence) = self.missing_fence(process, volume, writes) {
             self.set_fence(Scope::Process(process, volume), fence);
-            if let Some(upto) = self.lock_holders.loss(process, volume).and_then(|it| it.upto) {
+            if let Some(upto) = self.callers.loss(process, volume).and_then(|it| it.upto) {
                 self.record_lost_locks(process, volume, upto);
             }
         }
@@ -363,7 +364,7 @@ impl<L: RecoveryTable> Writers<L> {
         }
         // Nobody is waiting to see the error of a logged write.
         if writes && !matches!(call.arrival, Arrival::Logged(_)) {
-            self.lock_holders.note_told(call.caller.process);
+            self.callers.note_told(call.caller.process, self.now);
             // The file's fence is there for other writers too, and so only an fsync reports it.
             let file = Some(file).filter(|_| call.op == Op::Sync);
             for scope in [Some(process), file, own_writes].into_iter().flatten() {
@@ -378,7 +379,7 @@ impl<L: RecoveryTable> Writers<L> {
         let is_fenced = |it| self.fences.by_scope.contains_key(&it) || self.evicted.may_have(it);
         is_fenced(Scope::Process(process, file.volume))
             || is_fenced(Scope::Writes(process, file))
-            || self.lock_holders.loss(process, file.volume).is_some()
+            || self.callers.loss(process, file.volume).is_some()
     }
 
     /// Whether a process may have yet to see any error for what it has lost on a volume.
@@ -501,12 +502,18 @@ impl<L: RecoveryTable> Writers<L> {
         self.fences_of(process).next().is_some()
     }
 
+    /// Whether a call's process has, or may have, lost a lock for which it is not yet fenced on the call's volume.
+    pub fn is_in_doubt(&self, call: &Reliant) -> bool {
+        self.callers.is_in_doubt(call, self.now)
+            || self.missing_fence(call.process, call.volume, false).is_some()
+    }
+
     /// Whether a fence may stop a process from reading a file through one of its descriptors.
-    pub fn may_refuse_reads(&self, process: ProcessId, file: FileId, now: Instant) -> bool {
+    pub fn may_refuse_reads(&self, caller: &Caller, file: FileId) -> bool {
         let handle = |number| Scope::Handle(Handle(number), VolumeId::ROOT);
         let is_on_file = |(scope, _): (&Scope, _)| matches!(scope, Scope::Handle(it, _) if self.handles.file(*it).is_none_or(|it| it == file));
-        self.fences.by_scope.contains_key(&Scope::Process(process, file.volume))
-            || self.is_in_doubt(process, file.volume, now)
+        self.fences.by_scope.contains_key(&Scope::Process(caller.process, file.volume))
+            || self.is_in_doubt(&Reliant::reader(caller, file.volume))
             || self.fences.by_scope.range(handle(0)..handle(u64::MAX)).any(is_on_file)
     }
 
@@ -542,12 +549,12 @@ impl<L: RecoveryTable> Writers<L> {
                     if !fence.is_reported
                         && !self.fences.confined.contains_key(&(process, volume)) =>
                 {
-                    self.lock_holders.lose(process, volume, None, false);
+                    self.callers.lose(process, volume, None, false);
                 }
                 Scope::Locks(process, volume) => {
-                    self.lock_holders.lose(process, volume, Some(fence.upto), true);
+                    self.callers.lose(process, volume, Some(fence.upto), true);
                 }
-                Scope::Volume(_) => self.lock_holders.note_lost_change(fence.upto),
+                Scope::Volume(_) => self.callers.note_lost_change(fence.upto),
                 _ => {}
             }
         }

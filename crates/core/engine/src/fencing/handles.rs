@@ -9,6 +9,7 @@ use emberfs_types::{Call, CallId, FileId, Handle, InodeId, ProcessId, RecoveryTa
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{RecoveryEntry, Scope, Slot, Writers};
+use crate::counts::count_down;
 
 /// A shard's open files.
 #[derive(Default)]
@@ -19,6 +20,8 @@ pub(crate) struct Handles {
     creating: BTreeMap<Handle, Slot>,
     /// Who opened each file.
     openers: FxHashMap<Handle, ProcessId>,
+    /// How many of them each process has opened in each volume.
+    opened: FxHashMap<(ProcessId, VolumeId), u32>,
     /// Those whose `open` has yet to return.
     opening: FxHashSet<Handle>,
     /// The handles that earlier daemons opened, by the call that did so.
@@ -38,6 +41,16 @@ impl Handles {
 
     pub fn is_open(&self, file: FileId) -> bool {
         self.counts.contains_key(&file)
+    }
+
+    fn note_opener(&mut self, handle: Handle, process: ProcessId, volume: VolumeId) {
+        self.openers.insert(handle, process);
+        *self.opened.entry((process, volume)).or_default() += 1;
+    }
+
+    /// Whether any file that a process has opened in a volume is still open.
+    pub fn has_any_of(&self, process: ProcessId, volume: VolumeId) -> bool {
+        self.opened.contains_key(&(process, volume))
     }
 
     /// The handles in a volume whose `open` has returned, oldest first.
@@ -105,7 +118,7 @@ impl<L: RecoveryTable> Writers<L> {
         };
         self.put_with(&slot, &entry, process);
         self.track_open(handle, file, slot);
-        self.handles.openers.insert(handle, process);
+        self.handles.note_opener(handle, process, file.volume);
     }
 
     /// Closes the handle that an earlier daemon opened for a call, if that `is_lost`.
@@ -130,7 +143,7 @@ impl<L: RecoveryTable> Writers<L> {
     fn track_open(&mut self, handle: Handle, file: FileId, slot: Slot) {
         self.closed(handle);
         self.handles.newest = self.handles.newest.max(handle);
-        self.lock_holders.note_handle(handle);
+        self.callers.note_handle(handle);
         self.handles.files.insert(handle, (file, slot));
         *self.handles.counts.entry(file).or_default() += 1;
         self.fences.keep_while_open(file);
@@ -139,10 +152,12 @@ impl<L: RecoveryTable> Writers<L> {
     pub fn closed(&mut self, handle: Handle) {
         let Some((file, slot)) = self.handles.files.remove(&handle) else { return };
         self.free([slot]);
-        self.handles.openers.remove(&handle);
+        if let Some(opener) = self.handles.openers.remove(&handle) {
+            count_down(&mut self.handles.opened, &(opener, file.volume));
+        }
         self.handles.opening.remove(&handle);
         self.remove_fence(Scope::Handle(handle, file.volume));
-        self.close_lost_lock(file.volume, handle);
+        self.close_lost_locks(file, handle);
         let count = self.handles.counts.get_mut(&file).expect("every handle is counted");
         *count -= 1;
         if *count == 0 {
@@ -170,7 +185,7 @@ impl<L: RecoveryTable> Writers<L> {
         slot: Slot,
     ) {
         self.track_open(handle, file, slot);
-        self.handles.openers.extend(opener.map(|it| (handle, it)));
+        opener.inspect(|&it| self.handles.note_opener(handle, it, file.volume));
         self.handles.earlier_opens.extend(id.map(|id| (id, handle)));
     }
 }

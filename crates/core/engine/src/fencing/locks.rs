@@ -1,17 +1,18 @@
 //! The locks and lock files that this node's processes hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_types::{
     Call, FileId, Handle, Instant, LockOwner, Name, PageCacheRole, ProcessId, RecoveryTable, Task,
-    VolumeId,
+    Version, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{KeptLock, KeptLockFile, LockHolders, LostLock, RecoveryEntry, Scope, Slot, Writers};
+use super::{KeptLock, KeptLockFile, RecoveryEntry, Slot, Writers};
+use crate::callers::{Callers, Serial, SharedLock, Taken};
 
 /// Who took a lock, and through which handle.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Locker {
     pub process: Option<ProcessId>,
     pub handle: Option<Handle>,
@@ -27,31 +28,31 @@ pub(super) struct Locker {
     /// The thread that took all of the owner's locks on the file, if one did.
     #[serde(skip)]
     pub thread: Option<Task>,
+    #[serde(skip)]
+    pub taken: Taken,
+    #[serde(skip)]
+    pub family: Serial,
 }
 
 impl Locker {
-    pub const fn new(process: Option<ProcessId>, handle: Option<Handle>) -> Self {
-        Self { process, handle, is_own: false, owner: None, exited: None, thread: None }
-    }
-
-    const fn of(call: &Call, owner: LockOwner, is_own: bool) -> Self {
-        let owner = if let LockOwner::Range(owner) = owner { Some(owner) } else { None };
-        Self { is_own, owner, ..Self::new(Some(call.caller.process), call.handle) }
+    fn of(call: &Call, taken: Taken) -> Self {
+        Self { process: Some(call.caller.process), handle: call.handle, taken, ..Self::default() }
     }
 }
 
 /// A lock file's holder, the file unless another process has taken it as a lock since, when this daemon
 /// learned of it, and its entry.
-type HeldLockFile = (ProcessId, Option<FileId>, Instant, Slot);
+type HeldLockFile = (Locker, Option<FileId>, Instant, Slot);
 
 #[derive(Default)]
 pub(super) struct Locks {
     by_owner: BTreeMap<(FileId, LockOwner), (Locker, Slot)>,
     /// By directory, name and holder, because the replies to two holders can come in either order.
     files: BTreeMap<(FileId, Name, ProcessId), HeldLockFile>,
-    /// What this shard has added to the node's [holders](super::LockHolders), by the slot of each lock,
-    /// and the lock's number if it is shareable.
-    holders: BTreeMap<u32, ((ProcessId, FileId), Option<u64>)>,
+    /// The lock files of processes that have exited, each with its directory, until the primary has answered for them.
+    disowned: BTreeMap<FileId, (FileId, Locker, Slot)>,
+    /// Each process's own name as an owner of `fcntl` locks, once the kernel has shown it.
+    owners: BTreeMap<ProcessId, LockOwner>,
 }
 
 impl Locks {
@@ -59,14 +60,39 @@ impl Locks {
         self.files.keys().any(|(dir, ..)| dir.volume == volume)
     }
 
-    fn keep_holder(&self, process: ProcessId, node: &LockHolders) {
-        for &(holder, _) in self.holders.values().filter(|((it, _), _)| *it == process) {
-            node.keep_after_exit(holder);
-        }
+    pub fn get(&self, file: FileId, owner: LockOwner) -> Option<Locker> {
+        self.by_owner.get(&(file, owner)).map(|it| it.0)
     }
 
-    pub fn forget(&mut self, process: ProcessId, node: &LockHolders) {
+    /// The locks on a file that were taken through a handle.
+    pub fn through(
+        &self,
+        file: FileId,
+        handle: Handle,
+    ) -> impl Iterator<Item = (LockOwner, Locker)> {
+        (self.by_owner.range((file, LockOwner::Range(0))..))
+            .take_while(move |((locked, _), _)| *locked == file)
+            .filter(move |(_, (locker, _))| locker.handle == Some(handle))
+            .map(|(&(_, owner), it)| (owner, it.0))
+    }
+
+    /// The families of the locks and lock files in some volumes.
+    pub fn families_in(&self, volumes: &BTreeSet<VolumeId>) -> Vec<Serial> {
+        let locks = self.by_owner.iter().map(|(key, it)| (key.0, it.0));
+        let files = self.files.iter().map(|(key, it)| (key.0, it.0));
+        let all = locks.chain(files).chain(self.disowned.values().map(|it| (it.0, it.1)));
+        all.filter(|it| volumes.contains(&it.0.volume)).map(|it| it.1.family).collect()
+    }
+
+    fn keep_holder(&self, process: ProcessId, node: &Callers) {
+        let locks = self.by_owner.iter().filter(|it| it.1.0.process == Some(process));
+        let dirs = self.files.keys().filter(|it| it.2 == process).map(|it| it.0);
+        locks.map(|it| it.0.0).chain(dirs).for_each(|file| node.keep_after_exit(process, file));
+    }
+
+    pub fn forget(&mut self, process: ProcessId, node: &Callers) {
         self.keep_holder(process, node);
+        self.owners.remove(&process);
         for (locker, _) in self.by_owner.values_mut() {
             locker.exited = locker.process.take_if(|taker| *taker == process).or(locker.exited);
         }
@@ -77,82 +103,114 @@ impl<L: RecoveryTable> Writers<L> {
     pub fn locked(&mut self, slot: Slot, call: &Call, owner: LockOwner, role: PageCacheRole) {
         // The library leaves open-file-description locks to the mount.
         let is_own = (role == PageCacheRole::Bypassed && matches!(owner, LockOwner::Range(_)))
-            || self.heirs.owners.get(&call.caller.process) == Some(&owner);
-        let locker = Locker::of(call, owner, is_own);
+            || self.locks.owners.get(&call.caller.process) == Some(&owner);
+        let taken = self.locks.get(call.file, owner).map_or(self.taken_now(call), |it| it.taken);
+        let locker = self.new_locker(call, (owner, is_own), taken);
         let volume = call.file.volume;
         let entry = match locker.owner {
             Some(_) if is_own => RecoveryEntry::OwnLock(volume, locker),
             Some(owner) => RecoveryEntry::RangeLock(volume, locker, owner),
             None => RecoveryEntry::Lock(volume, locker),
         };
-        self.put_with(&slot, &entry, self.sole_thread(call, owner));
-        self.track_lock(slot, call, owner, is_own);
+        self.put_lock(&slot, &entry, locker);
+        self.track_lock((slot, taken), call, owner, is_own);
+        let opener = call.handle.and_then(|it| self.opener(it));
+        if let Some(opener) = opener.filter(|&it| !is_own && it != call.caller.process) {
+            self.callers.mark(opener);
+        }
     }
 
-    /// The thread that will have taken all of an owner's locks on a file, once a call has been granted.
-    fn sole_thread(&self, call: &Call, owner: LockOwner) -> Option<Task> {
-        Some(call.caller.task).filter(|_| !self.has_other_taker(call, owner))
+    const fn taken_now(&self, call: &Call) -> Taken {
+        Taken { at: self.now, user: Some(call.caller.uid) }
+    }
+
+    /// What an owner's locks on a file will be, once a call has been granted.
+    fn new_locker(&self, call: &Call, (owner, is_own): (LockOwner, bool), taken: Taken) -> Locker {
+        let thread = Some(call.caller.task).filter(|_| !self.has_other_taker(call, owner));
+        let owner = if let LockOwner::Range(owner) = owner { Some(owner) } else { None };
+        Locker { is_own, owner, thread, ..Locker::of(call, taken) }
+    }
+
+    pub(super) fn put_lock(&mut self, slot: &Slot, entry: &RecoveryEntry, locker: Locker) {
+        match locker.thread {
+            _ if self.version >= Version::V5 => {
+                self.put_with(slot, entry, (locker.thread, locker.taken));
+            }
+            Some(_) => self.put_with(slot, entry, locker.thread),
+            None => self.put(slot, entry),
+        }
     }
 
     /// Notes a lock whose entry is in `slot` already.
-    pub fn track_lock(&mut self, slot: Slot, call: &Call, owner: LockOwner, is_own: bool) {
-        let thread = self.sole_thread(call, owner);
-        let locker = Locker { thread, ..Locker::of(call, owner, is_own) };
-        let shareable = call.handle.filter(|_| !is_own).map(|handle| LostLock {
-            handle,
-            file: call.file,
-            taker: locker.process,
-            owner: locker.owner,
-        });
-        self.add_holder(&slot, call, shareable);
+    pub fn track_lock(
+        &mut self,
+        (slot, taken): (Slot, Taken),
+        call: &Call,
+        owner: LockOwner,
+        is_own: bool,
+    ) {
+        let earlier = self.locks.get(call.file, owner).map(|it| it.family);
+        let locker = self.new_locker(call, (owner, is_own), taken);
+        let locker = self.begin_family(call.file, locker, earlier);
         let older = self.locks.by_owner.insert((call.file, owner), (locker, slot));
         self.free(older.map(|(_, slot)| slot));
     }
 
-    fn add_holder(&mut self, slot: &Slot, call: &Call, shareable: Option<LostLock>) {
-        let holder = (call.caller.process, call.file);
-        let number = shareable.map(|lock| self.add_shareable(lock, false));
-        self.locks.holders.insert(slot.0, (holder, number));
-        self.lock_holders.add(holder);
+    /// Gives a lock its family, which is the `earlier` one if its owner has only taken more of it.
+    pub(super) fn begin_family(
+        &self,
+        file: FileId,
+        locker: Locker,
+        earlier: Option<Serial>,
+    ) -> Locker {
+        let shared = self.shared_lock(file, locker);
+        let family = self.callers.hold(earlier, (file, locker.taken), locker.process, shared);
+        if shared.is_some_and(|it| self.lost.left.contains_key(&it.handle)) {
+            self.callers.note_at_large(family);
+        }
+        Locker { family, ..locker }
+    }
+
+    /// A lock, if it may be that of a file which is still open.
+    pub(super) fn shared_lock(&self, file: FileId, locker: Locker) -> Option<SharedLock> {
+        let handle =
+            locker.handle.filter(|&it| !locker.is_own && self.handles.file(it).is_some())?;
+        Some(SharedLock { handle, file, taker: locker.process, owner: locker.owner })
+    }
+
+    fn release(&mut self, lock: Option<(Locker, Slot)>) {
+        if let Some((locker, slot)) = lock {
+            self.callers.release(locker.family);
+            self.free(Some(slot));
+        }
     }
 
     pub fn unlocked(&mut self, file: FileId, owner: LockOwner) {
         let held = self.locks.by_owner.remove(&(file, owner));
-        self.free(held.map(|(_, slot)| slot));
+        self.release(held);
     }
 
-    pub fn made_lock_file(
-        &mut self,
-        slot: Slot,
-        call: &Call,
-        name: &Name,
-        file: FileId,
-        now: Instant,
-    ) {
-        let process = call.caller.process;
-        self.put(&slot, &RecoveryEntry::Lock(file.volume, Locker::new(Some(process), None)));
-        self.track_lock_file(slot, call, name, file, now);
+    pub fn made_lock_file(&mut self, slot: Slot, call: &Call, name: &Name, file: FileId) {
+        let locker = Locker { handle: None, ..Locker::of(call, self.taken_now(call)) };
+        self.put_lock(&slot, &RecoveryEntry::Lock(file.volume, locker), locker);
+        self.track_lock_file((slot, locker.taken), call, name, file);
     }
 
     /// Notes a lock file whose entry is in `slot` already.
     pub fn track_lock_file(
         &mut self,
-        slot: Slot,
+        (slot, taken): (Slot, Taken),
         call: &Call,
         name: &Name,
         file: FileId,
-        now: Instant,
     ) {
-        let process = call.caller.process;
-        self.add_holder(&slot, call, None);
+        let locker = Locker { handle: None, is_own: true, ..Locker::of(call, taken) };
+        let held = (self.begin_family(call.file, locker, None), Some(file), self.now, slot);
         for (_, overridden, ..) in self.locks.files.values_mut() {
             overridden.take_if(|it| *it == file);
         }
-        let older = self
-            .locks
-            .files
-            .insert((call.file, name.clone(), process), (process, Some(file), now, slot));
-        self.free(older.map(|(.., slot)| slot));
+        let older = self.locks.files.insert((call.file, name.clone(), call.caller.process), held);
+        self.release(older.map(|it| (it.0, it.3)));
     }
 
     /// Whether a process made the lock file of this name.
@@ -162,7 +220,7 @@ impl<L: RecoveryTable> Writers<L> {
 
     pub fn removed_lock_file(&mut self, call: &Call, name: &Name) {
         let held = self.locks.files.remove(&(call.file, name.clone(), call.caller.process));
-        self.free(held.map(|(.., slot)| slot));
+        self.release(held.map(|it| (it.0, it.3)));
     }
 
     /// Whether a live process holds this file as a lock.
@@ -177,38 +235,53 @@ impl<L: RecoveryTable> Writers<L> {
         is_stale: impl Fn(Instant) -> bool,
     ) -> Option<ProcessId> {
         let is_it = |_: &_, it: &mut HeldLockFile| it.1 == Some(file) && is_stale(it.2);
-        let (_, (holder, .., slot)) = self.locks.files.extract_if(.., is_it).next()?;
-        self.lose_lock(file.volume, Locker::new(Some(holder), None), slot);
-        Some(holder)
+        let ((dir, ..), (locker, .., slot)) = self.locks.files.extract_if(.., is_it).next()?;
+        self.lose_lock(dir, locker, slot);
+        locker.process
     }
 
     pub fn has_lock_file(&self, process: ProcessId) -> bool {
-        self.locks.files.values().any(|it| it.0 == process)
+        self.locks.files.keys().any(|it| it.2 == process)
     }
 
     /// Goes on counting a process as the holder of its present locks, for its last calls in other shards.
     pub fn keep_holder_until_exit(&self, process: ProcessId) {
-        self.locks.keep_holder(process, &self.lock_holders);
+        self.locks.keep_holder(process, &self.callers);
     }
 
     /// Takes the lock files that a process has left.
     pub fn take_lock_files(&mut self, process: ProcessId) -> Vec<FileId> {
-        let left = self.locks.files.extract_if(.., |_, (holder, ..)| *holder == process);
-        let (files, slots): (Vec<_>, Vec<_>) =
-            left.map(|(_, (_, file, _, slot))| (file, slot)).unzip();
-        self.free(slots);
-        files.into_iter().flatten().collect()
+        let left: Vec<_> = self.locks.files.extract_if(.., |key, _| key.2 == process).collect();
+        let mut files = Vec::new();
+        for ((dir, ..), (locker, file, _, slot)) in left {
+            let locker = Locker { process: None, exited: locker.process, ..locker };
+            let spare = match file {
+                Some(file) => {
+                    self.locks.disowned.insert(file, (dir, locker, slot)).map(|it| (it.1, it.2))
+                }
+                None => Some((locker, slot)),
+            };
+            self.release(spare);
+            files.extend(file);
+        }
+        files
+    }
+
+    /// Forgets such a file, once its disowning has ended.
+    pub fn disowned(&mut self, file: FileId) {
+        let held = self.locks.disowned.remove(&file);
+        self.release(held.map(|it| (it.1, it.2)));
     }
 
     /// The process that took an owner's locks on a file, unless it has exited.
     pub fn locker(&self, file: FileId, owner: LockOwner) -> Option<ProcessId> {
-        self.locks.by_owner.get(&(file, owner))?.0.process
+        self.locks.get(file, owner)?.process
     }
 
     /// The process that took each lock and each lock file, unless it has exited.
     pub fn lockers(&self) -> impl Iterator<Item = Option<ProcessId>> {
         let locks = self.locks.by_owner.values().map(|(locker, _)| locker.process);
-        locks.chain(self.locks.files.values().map(|&(process, ..)| Some(process)))
+        locks.chain(self.locks.files.keys().map(|it| Some(it.2)))
     }
 
     /// Whether the owner may hold any lock on the file.
@@ -226,17 +299,13 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// The owners whose locks on a file were taken through a handle.
     pub fn lock_owners(&self, file: FileId, handle: Handle) -> Vec<LockOwner> {
-        (self.locks.by_owner.range((file, LockOwner::Range(0))..))
-            .take_while(|((locked, _), _)| *locked == file)
-            .filter(|(_, (locker, _))| locker.handle == Some(handle))
-            .map(|(&(_, owner), _)| owner)
-            .collect()
+        self.locks.through(file, handle).map(|it| it.0).collect()
     }
 
     /// The lock files in a volume. `None` if one's file has since become a lock by another name.
     pub fn lock_files_to_keep(&self, volume: VolumeId) -> Option<Vec<KeptLockFile>> {
         (self.locks.files.iter().filter(|((dir, ..), _)| dir.volume == volume))
-            .map(|((dir, name, _), &(holder, file, ..))| {
+            .map(|(&(dir, ref name, holder), &(_, file, ..))| {
                 Some(KeptLockFile { dir: dir.inode, name: name.clone(), file: file?.inode, holder })
             })
             .collect()
@@ -261,47 +330,25 @@ impl<L: RecoveryTable> Writers<L> {
             .collect()
     }
 
-    pub(super) fn lose_lock(&mut self, volume: VolumeId, locker: Locker, slot: Slot) {
-        if let Some(process) = locker.process {
-            let upto = self.lock_holders.newest();
-            self.lock_holders.lose(process, volume, Some(upto), false);
-            self.fence(Scope::Process(process, volume), false);
-            self.record_lost_locks(process, volume, upto);
-        }
-        if let Some(handle) = locker.handle.filter(|&handle| self.handles.file(handle).is_some()) {
-            self.fence(Scope::Handle(handle, volume), true);
-            if !locker.is_own {
-                self.track_lost_lock(locker, None);
-            }
-        }
-        self.free(Some(slot));
-    }
-
     /// Fences all who have a lock or a lock file in a volume. Returns how many locks those are.
     pub(super) fn lose_locks_in(&mut self, volume: VolumeId) -> usize {
         let locks = self.locks.by_owner.extract_if(.., |(file, _), _| file.volume == volume);
         let files = self.locks.files.extract_if(.., |(dir, ..), _| dir.volume == volume);
-        let files = files.map(|(_, (process, .., slot))| (Locker::new(Some(process), None), slot));
-        let lost: Vec<_> = locks.map(|(_, lock)| lock).chain(files).collect();
+        let files = files.map(|((dir, ..), (locker, .., slot))| (dir, (locker, slot)));
+        let lost: Vec<_> = locks.map(|((file, _), lock)| (file, lock)).chain(files).collect();
         let count = lost.len();
-        for (locker, slot) in lost {
-            self.lose_lock(volume, locker, slot);
+        let left = self.locks.disowned.extract_if(.., |file, _| file.volume == volume);
+        let left: Vec<_> = left.map(|(_, (dir, locker, slot))| (dir, (locker, slot))).collect();
+        for (file, (locker, slot)) in lost.into_iter().chain(left) {
+            self.lose_lock(file, locker, slot);
         }
         count
-    }
-
-    /// Takes a lock out of the node's holders, if this slot was a lock's.
-    pub(super) fn remove_holder(&mut self, slot: u32) {
-        if let Some((holder, number)) = self.locks.holders.remove(&slot) {
-            self.lock_holders.remove(holder);
-            number.inspect(|&number| self.lock_holders.remove_shareable(holder.1.volume, number));
-        }
     }
 
     /// Learns that the locks of `owner` are a process's own. Nothing in a request for a lock tells
     /// those from the locks of an open file description.
     pub fn note_owner(&mut self, process: ProcessId, owner: LockOwner) {
-        if self.heirs.owners.insert(process, owner) == Some(owner) {
+        if self.locks.owners.insert(process, owner) == Some(owner) {
             return;
         }
         let is_its = |locker: &Locker| locker.process == Some(process) && !locker.is_own;
@@ -312,21 +359,14 @@ impl<L: RecoveryTable> Writers<L> {
             .filter(|(key, (locker, _))| key.1 == owner && is_its(locker));
         for (key, locker) in own.map(|(&key, it)| (key, it.0)).collect::<Vec<_>>() {
             let locker = Locker { is_own: true, ..locker };
-            let newer = self.store(&RecoveryEntry::OwnLock(key.0.volume, locker));
+            self.callers.unshare(locker.family);
+            let threadless = Locker { thread: None, ..locker };
+            let entry = RecoveryEntry::OwnLock(key.0.volume, locker);
+            let newer = self.take_any_slot().inspect(|it| self.put_lock(it, &entry, threadless));
             let lock = self.locks.by_owner.get_mut(&key).expect("it was just found");
             lock.0 = locker;
-            if let Some(number) =
-                self.locks.holders.get_mut(&lock.1.0).and_then(|(_, number)| number.take())
-            {
-                self.lock_holders.remove_shareable(key.0.volume, number);
-            }
             if let Some(newer) = newer {
-                // The new slot takes over what is counted by the old one.
                 let older = std::mem::replace(&mut lock.1, newer);
-                let number = lock.1.0;
-                if let Some(holder) = self.locks.holders.remove(&older.0) {
-                    self.locks.holders.insert(number, holder);
-                }
                 self.table.move_lock(&older, &lock.1);
                 self.free(Some(older));
             }

@@ -15,10 +15,9 @@ mod entry;
 mod evicted;
 mod fences;
 mod handles;
-mod heirs;
 mod loans;
-mod lock_holders;
 mod locks;
+mod lost_locks;
 mod mount_end;
 mod overflow;
 mod owed_errors;
@@ -29,8 +28,12 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use emberfs_types::{ProcessId, RecoveryTable, ShardId, VolumeId};
+use std::collections::VecDeque;
 
+use emberfs_types::{Instant, ProcessId, RecoveryTable, Version, VolumeId};
+
+use crate::Output;
+use crate::callers::Callers;
 use changes::Changes;
 pub(crate) use changes::Unconfirmed;
 use entry::RecoveryEntry;
@@ -40,17 +43,15 @@ use evicted::Evicted;
 pub use fences::RefusedRead;
 use fences::{Fence, Fences, Scope};
 pub(crate) use handles::Handles;
-use heirs::Heirs;
-pub use heirs::{Inspection, LostLock};
-use loans::{Loan, Loans};
-pub(crate) use lock_holders::{Guard, LockHolders, Standing, TagRequests};
 use locks::{Locker, Locks};
+use lost_locks::LostLocks;
 pub use mount_end::{end_mount, is_settled};
-use overflow::{Overflow, Summary};
+use overflow::Overflow;
+pub(crate) use overflow::Summary;
 use owed_errors::OwedErrors;
 pub use recovery::KeptSession;
 pub(crate) use recovery::{KeptLock, KeptLockFile};
-use syncs::{LostChange, ToldSyncs};
+use syncs::ToldSyncs;
 use table::Table;
 pub(crate) use table::{FreeSlots, Slot};
 
@@ -66,15 +67,18 @@ pub(crate) struct Writers<L> {
     overflow: Overflow,
     owed: OwedErrors,
     told_syncs: ToldSyncs,
-    heirs: Heirs,
-    loans: Loans,
+    lost: LostLocks,
+    now: Instant,
+    version: Version,
     /// See [`Past::table_id`](crate::message::Past::table_id).
     table_id: u64,
-    pub lock_holders: LockHolders,
+    callers: Callers,
+    /// What is to be asked of the host.
+    pub asks: VecDeque<Output>,
 }
 
 impl<L: RecoveryTable> Writers<L> {
-    fn new(recovery_table: L, shard: ShardId, free: FreeSlots, lock_holders: LockHolders) -> Self {
+    fn new(recovery_table: L, free: FreeSlots, callers: Callers) -> Self {
         Self {
             evicted: Evicted::new(recovery_table.slots()),
             table: Table::new(recovery_table, free),
@@ -85,11 +89,21 @@ impl<L: RecoveryTable> Writers<L> {
             overflow: Overflow::default(),
             owed: OwedErrors::default(),
             told_syncs: ToldSyncs::default(),
-            heirs: Heirs::default(),
-            loans: Loans::new(shard),
+            lost: LostLocks::default(),
+            now: Instant::default(),
+            version: Version::OLDEST_RUNNABLE,
+            asks: VecDeque::new(),
             table_id: 0,
-            lock_holders,
+            callers,
         }
+    }
+
+    pub const fn set_time(&mut self, now: Instant) {
+        self.now = now;
+    }
+
+    pub const fn set_version(&mut self, version: Version) {
+        self.version = version;
     }
 
     pub const fn handles(&self) -> &Handles {
@@ -111,7 +125,7 @@ impl<L: RecoveryTable> Writers<L> {
     /// Fences all who had a lock or a leased write through a volume's session. Returns how many.
     pub fn end_session(&mut self, volume: VolumeId) -> u64 {
         let lost = self.lose_leased_in(volume) + self.lose_locks_in(volume);
-        self.lock_holders.end_session(volume);
+        self.callers.end_session(volume);
         lost as u64
     }
 
@@ -123,16 +137,16 @@ impl<L: RecoveryTable> Writers<L> {
         }));
         processes.extend(self.changes.authors());
         processes.extend(self.lockers().flatten());
+        processes.extend(self.lost.takers());
         processes.into_iter().collect()
     }
 
     /// Forgets a process that has exited, so that no fence is left or later raised for it.
     pub fn forget(&mut self, process: ProcessId) {
-        self.heirs.owners.remove(&process);
         for scope in self.fences_of(process).collect::<Vec<_>>() {
             self.remove_fence(scope);
         }
         self.changes.forget(process);
-        self.locks.forget(process, &self.lock_holders);
+        self.locks.forget(process, &self.callers);
     }
 }

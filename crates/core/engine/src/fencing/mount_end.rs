@@ -76,6 +76,7 @@ pub fn end_mount(
             | RecoveryEntry::Fence(_, Fence { is_reported: true, .. }) => table.clear(slot),
             RecoveryEntry::Lock(_, locker)
             | RecoveryEntry::OwnLock(_, locker)
+            | RecoveryEntry::LostOwnLock(_, locker)
             | RecoveryEntry::RangeLock(_, locker, _) => {
                 is_needed = is_needed || locker.process.is_some_and(&mut is_alive);
             }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{RecoveryEntry, Scope, Slot, Writers};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Summary {
+pub(crate) struct Summary {
     pub upto: Handle,
     /// Its processes had started by this time, which the next daemon brings down to its own start. Zero if it has none.
     pub started: Instant,
@@ -42,7 +42,7 @@ impl<L: RecoveryTable> Writers<L> {
         let needed = match scope {
             Scope::Handle(upto, _) => Summary { upto, ..Summary::default() },
             Scope::Process(..) | Scope::Locks(..) => {
-                Summary { upto: upto.max(self.lock_holders.newest()), started: Instant::NEVER }
+                Summary { upto: upto.max(self.callers.newest()), started: Instant::NEVER }
             }
             _ => Summary { upto, ..Summary::default() },
         };
@@ -57,7 +57,7 @@ impl<L: RecoveryTable> Writers<L> {
         if self.overflow.is_permanent {
             let summary = Summary { upto, started: started.min(ended) };
             self.store_summary(summary);
-            self.lock_holders.suspect_all(summary);
+            self.callers.suspect_all(summary);
         }
     }
 

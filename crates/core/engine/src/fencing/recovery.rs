@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use emberfs_types::{
-    Handle, InodeId, LockOwner, Name, ProcessId, RecoveryTable, SessionId, ShardId, Task,
-    Undecodable, VolumeId,
+    FileId, Handle, InodeId, Instant, LockOwner, Name, ProcessId, RecoveryTable, SessionId,
+    ShardId, Task, Undecodable, Version, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
 use super::entry::{ALL_READS, KERNEL_READS};
-use super::{FreeSlots, LockHolders, Locker, RecoveryEntry, Slot, Writers};
+use super::{FreeSlots, Locker, RecoveryEntry, Slot, Writers};
+use crate::callers::{Callers, Taken};
 use crate::message::RequestId;
 
 /// What the next daemon needs in order to go on with a session.
@@ -47,8 +48,8 @@ pub(crate) struct KeptLock {
     pub thread: Option<Task>,
 }
 
-/// An earlier daemon's session, and the slots of its locks.
-type Resumable = (KeptSession, Vec<Slot>);
+/// An earlier daemon's session, and the slot of each of its locks, with when that was taken.
+type Resumable = (KeptSession, Vec<(Slot, Taken)>);
 
 impl<L: RecoveryTable> Writers<L> {
     #[cfg(test)]
@@ -56,9 +57,9 @@ impl<L: RecoveryTable> Writers<L> {
         recovery_table: L,
         shard: ShardId,
         free: FreeSlots,
-        lock_holders: LockHolders,
+        callers: Callers,
     ) -> Result<Self, Undecodable> {
-        Self::recover_keeping(recovery_table, shard, free, lock_holders, &[]).map(|(this, _)| this)
+        Self::recover_keeping(recovery_table, shard, free, callers, &[]).map(|(this, _)| this)
     }
 
     /// Reads what the previous incarnation left about a shard's volumes. Whoever relied on one of its
@@ -68,11 +69,11 @@ impl<L: RecoveryTable> Writers<L> {
         recovery_table: L,
         shard: ShardId,
         free: FreeSlots,
-        lock_holders: LockHolders,
+        callers: Callers,
         offered: &[KeptSession],
     ) -> Result<(Self, Vec<Resumable>), Undecodable> {
         let slots = recovery_table.slots();
-        let mut this = Self::new(recovery_table, shard, free, lock_holders);
+        let mut this = Self::new(recovery_table, free, callers);
         let (mut writes, mut locks, mut fences) = (Vec::new(), Vec::new(), Vec::new());
         let (mut lost_locks, mut owed, mut seen) = (Vec::new(), Vec::new(), Vec::new());
         let mut summaries = Vec::new();
@@ -81,6 +82,7 @@ impl<L: RecoveryTable> Writers<L> {
             let slot = Slot(slot);
             let (recovery_entry, suffix) = postcard::take_from_bytes::<RecoveryEntry>(&entry)?;
             let opener = postcard::from_bytes(suffix).ok();
+            let mut completed = |locker, owner| this.complete(Locker { owner, ..locker }, suffix);
             match recovery_entry {
                 _ if ShardId::of(recovery_entry.volume()) != shard => {}
                 RecoveryEntry::Open(handle, file) => {
@@ -104,18 +106,25 @@ impl<L: RecoveryTable> Writers<L> {
                 RecoveryEntry::Guarded(_) | RecoveryEntry::Newest(..) => this.free(Some(slot)),
                 RecoveryEntry::LostLeased(id) => this.recover_lost_leased(id, slot),
                 RecoveryEntry::Leased(change) => writes.push((change, slot)),
-                RecoveryEntry::Lock(volume, locker) => locks.push((volume, locker, slot)),
-                RecoveryEntry::OwnLock(volume, locker) => {
-                    locks.push((volume, Locker { is_own: true, ..locker }, slot));
+                RecoveryEntry::Lock(volume, locker) => {
+                    locks.push((volume, completed(locker, None), slot));
                 }
-                RecoveryEntry::Left(_, handle) => _ = this.heirs.left.insert(handle, Some(slot)),
-                RecoveryEntry::LostLock(_, locker) => lost_locks.push((locker, slot)),
+                RecoveryEntry::OwnLock(volume, locker) => {
+                    locks.push((volume, Locker { is_own: true, ..completed(locker, None) }, slot));
+                }
+                RecoveryEntry::Left(_, handle) => _ = this.lost.left.insert(handle, Some(slot)),
+                RecoveryEntry::LostLock(_, locker) => {
+                    lost_locks.push((None, completed(locker, None), slot));
+                }
+                RecoveryEntry::LostOwnLock(file, locker) => {
+                    let locker = Locker { is_own: true, ..completed(locker, None) };
+                    lost_locks.push((Some(file), locker, slot));
+                }
                 RecoveryEntry::RangeLock(volume, locker, owner) => {
-                    let thread = postcard::from_bytes(suffix).unwrap_or_default();
-                    locks.push((volume, Locker { owner: Some(owner), thread, ..locker }, slot));
+                    locks.push((volume, completed(locker, Some(owner)), slot));
                 }
                 RecoveryEntry::LostRangeLock(_, locker, owner) => {
-                    lost_locks.push((Locker { owner: Some(owner), ..locker }, slot));
+                    lost_locks.push((None, completed(locker, Some(owner)), slot));
                 }
                 RecoveryEntry::Fence(scope, fence) => fences.push((scope, fence, slot)),
                 RecoveryEntry::Summary(volume, it) => summaries.push((volume, it, slot)),
@@ -141,21 +150,34 @@ impl<L: RecoveryTable> Writers<L> {
         for (process, mark, slot) in seen {
             this.recover_seen_refusal(process, mark, slot);
         }
-        for (locker, slot) in lost_locks {
-            this.track_lost_lock(locker, Some(slot));
+        for (file, locker, slot) in lost_locks {
+            this.recover_lost_lock(file, locker, slot);
         }
         for (change, slot) in writes {
             this.lose_leased(change, slot);
         }
         let kept = offered.iter().filter_map(|it| this.claim_locks(it, &mut locks)).collect();
         for (volume, locker, slot) in locks {
-            this.lose_lock(volume, locker, slot);
+            let open = locker.handle.and_then(|it| this.handles.file(it));
+            let file = open.unwrap_or_else(|| FileId::root_of(volume));
+            let locker = this.begin_family(file, locker, None);
+            this.lose_lock(file, locker, slot);
         }
         this.store_fences();
         this.store_filter();
         this.store_lost_locks();
         this.finish_recovering_changes();
         Ok((this, kept))
+    }
+
+    /// Adds what follows a lock's entry. Before version 5 all that is known is that its file was opened first.
+    fn complete(&mut self, locker: Locker, suffix: &[u8]) -> Locker {
+        let (thread, rest) = postcard::take_from_bytes(suffix).unwrap_or_default();
+        let taken = postcard::from_bytes(rest).ok();
+        // The engine is told the version only later, and a lock that is lost now needs an entry.
+        self.version = if taken.is_some() { Version::V5 } else { self.version };
+        let opened = Taken { at: Instant(locker.handle.unwrap_or_default().0), user: None };
+        Locker { thread, taken: taken.unwrap_or(opened), is_own: locker.handle.is_none(), ..locker }
     }
 
     /// Takes a session's entries out of `found`. They do not match if another daemon has run since, and
@@ -185,7 +207,8 @@ impl<L: RecoveryTable> Writers<L> {
         for lock in &mut kept.locks {
             lock.thread = threads.get(&(lock.handle, lock.owner)).copied();
         }
-        let slots = found.extract_if(.., |it| it.0 == kept.volume).map(|it| it.2).collect();
+        let slots = found.extract_if(.., |it| it.0 == kept.volume).map(|it| (it.2, it.1.taken));
+        let slots = slots.collect();
         Some((kept, slots))
     }
 }

@@ -8,17 +8,10 @@ use std::collections::BTreeMap;
 use emberfs_types::{FileId, Handle, ProcessId, RecoveryTable};
 
 use super::{Scope, Writers};
+use crate::callers::LostChange;
 
 /// Forgetting that an error has been given costs only another error.
 const TOLD_MAX: usize = 1 << 12;
-
-/// The latest change that any of the node's shards has lost.
-#[derive(Clone, Copy, Default)]
-pub(super) struct LostChange {
-    pub number: u64,
-    /// The handles up to this one were open at the time.
-    pub upto: Handle,
-}
 
 /// What ties a `syncfs` to a loss.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,7 +53,7 @@ impl<L: RecoveryTable> Writers<L> {
         let own = self.fences_of(process).filter(|it| matches!(it, Scope::Process(..)));
         let unreported: Vec<_> =
             self.volume_fences().chain(own).filter(|&it| self.is_unreported(it)).collect();
-        let loss = self.lock_holders.last_lost_change();
+        let loss = self.callers.last_lost_change();
         let is_caller_tied = self.fences_of(process).any(|it| self.is_unreported(it))
             || handle.map_or_else(
                 || self.handles.upto(loss.upto).any(|it| it.1 == file),

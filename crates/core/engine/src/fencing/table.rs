@@ -125,7 +125,6 @@ impl<L: RecoveryTable> Writers<L> {
             if let Some(user) = self.table.users.remove(&slot) {
                 count_down(&mut self.table.slots_of_user, &user);
             }
-            self.remove_holder(slot);
             self.table.entries.clear(slot);
             self.table.free.lock().push(slot);
         }
@@ -152,8 +151,10 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Puts an entry in any free slot, if there is one.
     pub(super) fn store(&mut self, recovery_entry: &RecoveryEntry) -> Option<Slot> {
-        let slot = Slot(self.table.free.lock().pop()?);
-        self.put(&slot, recovery_entry);
-        Some(slot)
+        self.take_any_slot().inspect(|slot| self.put(slot, recovery_entry))
+    }
+
+    pub(super) fn take_any_slot(&self) -> Option<Slot> {
+        self.table.free.lock().pop().map(Slot)
     }
 }

@@ -1,12 +1,16 @@
 //! What a restarted daemon finds in the recovery table.
 
+use std::sync::Arc;
+
 use emberfs_journal::MemoryRecoveryTable;
 use emberfs_types::{
     Arrival, Call, Caller, Create, EioCause, Epoch, FileId, Handle, Index, InodeId, Instant, Kind,
-    LockOwner, Name, Op, PageCacheRole, Position, Recipient, ShardId, Write,
+    Lock, LockMode, LockOwner, Name, Op, PageCacheRole, Position, Recipient, ShardId, Write,
 };
 
 use super::*;
+use crate::callers::{Serial, Standing};
+use crate::{Inspection, Unrelated};
 
 const SLOTS: u32 = 1024;
 const WRITER: ProcessId = ProcessId { pid: 1, started: 1 };
@@ -15,8 +19,7 @@ const OTHER: ProcessId = ProcessId { pid: 2, started: 2 };
 fn start(table: MemoryRecoveryTable) -> Writers<MemoryRecoveryTable> {
     let free = FreeSlots::of(&table);
     let mut writers =
-        Writers::recover(table, ShardId::FIRST, free, LockHolders::default()).unwrap();
-    writers.lock_holders.date_processes_by(|it| Some(Instant(it.started)));
+        Writers::recover(table, ShardId::FIRST, free, Callers::new(Arc::new(Unrelated))).unwrap();
     writers.date_summary(Instant(OTHER.started));
     writers
 }
@@ -183,6 +186,15 @@ fn a_restart_fences_the_last_handles_that_the_table_had_room_for() {
     }
 }
 
+/// The inspection that a stranger's read of a volume waits for.
+fn inspection_of_other(writers: &Writers<MemoryRecoveryTable>, volume: VolumeId) -> Inspection {
+    let read = Call { file: FileId::root_of(volume), ..call(OTHER, 1, Op::GetAttr) };
+    let (read, mut asks) = (writers.reliant(&read, Serial::LATEST), VecDeque::new());
+    assert_eq!(writers.callers.standing(&read, Instant(0), &mut asks), Standing::Uninspected);
+    let Some(Output::Inspect(inspection)) = asks.pop_front() else { panic!("{asks:?}") };
+    inspection
+}
+
 #[test]
 fn an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_may_have_closed_its_file() {
     for restarts in [false, true] {
@@ -196,22 +208,27 @@ fn an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_may_have_c
             let slot = writers.reserve_for_lock(0).unwrap();
             writers.locked(slot, &through(handle), owner, PageCacheRole::Bypassed);
         }
-        writers.note_close(&through(2), LockOwner::Range(7));
-        let takers = |writers: &mut Writers<_>| {
-            let inspection = writers.pop_inspection().unwrap();
-            writers.inspected(&inspection, &[]);
+        let (owner, mode) = (LockOwner::Range(7), LockMode::Unlocked);
+        let closing = Lock { owner, mode, start: 0, end: Lock::END, pid: 0 };
+        writers.note_unlock(&through(2), closing, true);
+        let takers = |writers: &Writers<_>, volume| {
+            let inspection = inspection_of_other(writers, volume);
+            let seen =
+                crate::Sighting { process: OTHER, born: Some(Instant(0)), ..Default::default() };
+            writers.callers.inspected(&inspection, &seen);
             inspection.locks.iter().map(|lock| (lock.handle.0, lock.taker)).collect::<Vec<_>>()
         };
-        writers.inspect(OTHER, VolumeId::ROOT);
-        assert_eq!(takers(&mut writers), [(1, Some(WRITER)), (2, None)]);
+        assert_eq!(takers(&writers, VolumeId(1)), [(1, Some(WRITER)), (2, None)]);
         if restarts {
             writers = start(start(writers.into_recovery_table()).into_recovery_table());
         } else {
             writers.end_session(VolumeId::ROOT);
         }
-        let standing = writers.standing(&call(OTHER, 1, Op::GetAttr), Instant::default());
-        assert_eq!(standing, Standing::Uninspected(VolumeId::ROOT));
-        assert_eq!(takers(&mut writers), [(1, None), (2, None)], "a close may have gone unseen");
+        assert_eq!(
+            takers(&writers, VolumeId::ROOT),
+            [(1, None), (2, None)],
+            "a close may have gone unseen"
+        );
     }
 }
 
@@ -260,9 +277,7 @@ fn an_inspection_names_the_owner_of_an_fcntl_lock_that_may_be_an_open_files() {
     writers.locked(slot, &locking, LockOwner::Range(7), PageCacheRole::Uncached);
     for _ in 0..2 {
         writers = start(writers.into_recovery_table());
-        let standing = writers.standing(&call(OTHER, 1, Op::GetAttr), Instant::default());
-        assert_eq!(standing, Standing::Uninspected(VolumeId::ROOT));
-        assert_eq!(writers.pop_inspection().unwrap().locks[0].owner, Some(7));
+        assert_eq!(inspection_of_other(&writers, VolumeId::ROOT).locks[0].owner, Some(7));
     }
 }
 
@@ -274,9 +289,9 @@ fn change_elsewhere() -> Call {
 
 /// Starts the two shards of a node.
 fn start_both(table: &MemoryRecoveryTable) -> [Writers<MemoryRecoveryTable>; 2] {
-    let state = crate::NodeState::new(0, table);
+    let state = crate::NodeState::new(0, table, Arc::new(Unrelated));
     [VolumeId::ROOT, VolumeId(1)].map(|volume| {
-        let (free, holders) = (state.free_slots.clone(), state.lock_holders.clone());
+        let (free, holders) = (state.free_slots.clone(), state.callers.clone());
         Writers::recover(table.clone(), ShardId::of(volume), free, holders).unwrap()
     })
 }

@@ -74,7 +74,7 @@ impl Primary {
         let until = self.cacheable_until(env.shared, env.replicator);
         (env.shared.now < until
             && self.commits.min_dependency() <= self.commits.committed()
-            && !env.shared.must_guard_reads(caller.process, self.volume))
+            && !env.shared.must_guard_reads(caller, self.volume))
         .then_some((context, until))
     }
 

@@ -196,9 +196,7 @@ impl Primary {
     pub fn handle_confirmed<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         let (volume, config) = (self.volume, &env.shared.config);
         if !config.confirm_within.is_zero() {
-            env.shared
-                .lock_holders
-                .note_trusted(volume, trusted_until(volume, config, env.replicator));
+            env.shared.callers.note_trusted(volume, trusted_until(volume, config, env.replicator));
         }
         // A heartbeat may have confirmed it earlier, but only now have its openers' entries been cleared.
         self.unconfirmed.last_open.take_if(|it| env.replicator.is_confirmed(volume, *it));

@@ -85,7 +85,7 @@ impl Primary {
         let is_revoked = match &job.request.reliance {
             Reliance::None => false,
             _ if is_planted(Bug::OutlastLock) => false,
-            Reliance::Local(guard) => env.shared.now >= env.shared.lock_holders.held_until(guard),
+            Reliance::Local(guard) => env.shared.now >= env.shared.callers.held_until(guard),
             Reliance::Tags(tags) => tags.iter().any(|&tag| self.revocations.refuses(job.node, tag)),
         };
         if is_revoked {

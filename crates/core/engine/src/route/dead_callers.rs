@@ -49,7 +49,7 @@ impl Route {
         {
             return dead;
         }
-        let (caller, changes) = (call.caller.process, &shared.pending_changes);
+        let (caller, changes) = (call.caller.process, shared.callers.changes());
         let is_dead = |it: &Pending| {
             it.has_exited() || it.number.is_some_and(|it| changes.has_lost_caller(it, Some(caller)))
         };
@@ -64,15 +64,6 @@ impl Route {
             }
         }
         dead
-    }
-
-    /// Cancels those changes. Returns whether there are any, so that the call must wait.
-    pub(super) fn cancel_dead_changes(&mut self, call: &Call, shared: &mut Shared) -> bool {
-        let dead = self.dead_changes_before(call, shared);
-        for &request_id in &dead {
-            self.cancel_early(request_id, shared);
-        }
-        !dead.is_empty()
     }
 
     /// Drops or cancels the changes through the library of a process that is exiting, or has exited.
@@ -94,7 +85,7 @@ impl Route {
     }
 
     /// Cancels a change as a timeout would, but gives the primary until its deadline to reply.
-    fn cancel_early(&mut self, request_id: RequestId, shared: &mut Shared) {
+    pub(super) fn cancel_early(&mut self, request_id: RequestId, shared: &mut Shared) {
         let sent = self.sent.get_mut(&request_id).expect("it was just found");
         if sent.pending.timeout == Timeout::NotYet {
             // `EIO` would fence the descriptor, which processes that have lost nothing may share.

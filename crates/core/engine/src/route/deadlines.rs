@@ -215,7 +215,7 @@ impl Route {
             }
             // No primary can still be holding the request. If the change was made, others wait for its commit.
             Timeout::Reported if is_silent => {
-                pending.number.take().inspect(|&number| shared.pending_changes.end(number));
+                pending.number.take().inspect(|&number| shared.callers.changes().end(number));
                 pending.deadline = Instant::NEVER;
             }
             Timeout::Reported if self.liveness.was_silent_since(pending.arrived, now) => {
@@ -287,7 +287,7 @@ impl Route {
             writers.fence_in_doubt(call.caller.process, self.volume);
             shared.note_fences(1);
             // The error may well make the process exit.
-            shared.find_ancestors(call.caller.process);
+            shared.callers.find_ancestors(call.caller.process);
         }
         let errno = match pending.lock_wait.interruption() {
             _ if is_in_doubt => EioCause::UnknownOutcome.report(call.file, call.caller.process.pid),

@@ -11,13 +11,16 @@
 //! An open file is an owner too, and one of its threads can release a lock while another waits. Nobody can tell
 //! whether it will. So such a wait counts only once it has lasted, and its cycles are left to the probes.
 //!
-//! The fair queue could close a cycle too, so a process that holds a lock overtakes waiters. Whether it has
-//! inherited one takes an inspection, which is made only for a request that a waiter may have held up.
+//! The fair queue could close a cycle too, so a process that holds a lock overtakes waiters. Whether it
+//! shares one takes an inspection, which is made only for a request that a waiter may have held up.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use emberfs_types::{Errno, Instant, Lock, LockOwner, Op, Premise, RecoveryTable};
+use emberfs_types::{
+    Errno, Instant, Lock, LockOwner, NodeId, Op, Premise, RecoveryTable, VolumeId,
+};
 
 use super::{Pending, Route};
 use crate::Shared;
@@ -34,7 +37,39 @@ const SHARED_OWNER_WAIT: Duration = Duration::from_secs(10);
 const ORIGINS_MAX: usize = 1024;
 
 /// How long a request that does not wait for its lock waits for the inspection of its process.
-const HEIR_SEARCH_MAX: Duration = Duration::from_millis(500);
+const INSPECTION_WAIT: Duration = Duration::from_millis(500);
+
+/// A route takes a probe at its next renewal. One that is dropped is sent again.
+const PROBE_LIFE: Duration = Duration::from_secs(1);
+const PROBES_MAX: usize = 4096;
+
+/// The probes that have reached each owner and when, for the routes of any shard in which it waits.
+#[derive(Clone, Default)]
+pub(crate) struct Probes(Arc<Mutex<Arrivals>>);
+
+type Arrivals = BTreeMap<(LockOwner, WaitId), (Instant, Probe)>;
+
+impl Probes {
+    fn lock(&self) -> MutexGuard<'_, Arrivals> {
+        self.0.lock().expect("a panic ends the daemon")
+    }
+
+    pub(super) fn add(&self, owner: LockOwner, probes: Vec<Probe>, now: Instant) {
+        let mut all = self.lock();
+        all.retain(|_, (arrived, _)| now - *arrived < PROBE_LIFE);
+        for probe in probes.into_iter().take(PROBES_MAX.saturating_sub(all.len())) {
+            all.insert((owner, probe.origin), (now, probe));
+        }
+    }
+
+    /// Those that have reached an owner at `since` or later. A local primary passes one on within the turn.
+    fn since(&self, owner: LockOwner, since: Instant) -> Vec<Probe> {
+        let all = self.lock();
+        let own =
+            all.range((owner, (NodeId(0), VolumeId(0), 0))..).take_while(|it| it.0.0 == owner);
+        own.filter(|(_, (arrived, _))| *arrived >= since).map(|(_, &(_, probe))| probe).collect()
+    }
+}
 
 /// A wait's part in the search for deadlocks.
 #[derive(Debug)]
@@ -63,35 +98,31 @@ impl Pending {
     }
 
     /// Takes a refusal for which only a waiter is to blame. Returns whether the request is to be made
-    /// once more, because its process may have inherited a lock.
-    pub(super) fn begin_heir_search<L: RecoveryTable>(&mut self, writers: &mut Writers<L>) -> bool {
-        let (process, last_lock) = (self.call.caller.process, writers.lock_holders.serial());
+    /// once more, because its process may share a lock.
+    pub(super) fn look_for_shared_lock(&mut self, shared: &mut Shared) -> bool {
         matches!(self.call.op, Op::Lock { wait: false, .. })
             && self.race.is_none()
-            && self.lock_wait.heir_of.replace(last_lock).is_none()
-            && (writers.look_for_inherited_lock(process, last_lock)
-                || writers.lock_holders.holds_any(process))
+            && !std::mem::replace(&mut self.lock_wait.is_behind_waiter, true)
+            && (self.needs_inspection(shared)
+                || shared.callers.holds_any(self.call.caller.process, None))
     }
 
-    pub(super) fn awaits_heir_search<L: RecoveryTable>(
-        &self,
-        writers: &mut Writers<L>,
-        now: Instant,
-    ) -> bool {
-        let Some(last_lock) = self.lock_wait.heir_of else { return false };
-        now < self.arrived + HEIR_SEARCH_MAX
-            && writers.look_for_inherited_lock(self.call.caller.process, last_lock)
+    pub(super) fn awaits_shared_lock(&self, shared: &mut Shared) -> bool {
+        self.lock_wait.is_behind_waiter
+            && shared.now < self.arrived + INSPECTION_WAIT
+            && self.needs_inspection(shared)
+    }
+
+    fn needs_inspection(&self, shared: &mut Shared) -> bool {
+        let request = (self.call.caller.process, self.serial);
+        shared.callers.look_for_shared_lock(request, shared.now, &mut shared.outputs)
     }
 }
 
 impl Route {
-    /// Resends each long wait whose process turns out to have inherited a lock, as a holder's. It keeps
+    /// Resends each long wait whose process turns out to share a lock, as a holder's. It keeps
     /// its place in the queue, and every later resend says the same.
-    pub(super) fn let_heirs_overtake<L: RecoveryTable>(
-        &mut self,
-        writers: &mut Writers<L>,
-        shared: &mut Shared,
-    ) {
+    pub(super) fn let_sharers_overtake(&mut self, shared: &mut Shared) {
         let (now, mut messages) = (shared.now, Vec::new());
         for (&request_id, sent) in &mut self.sent {
             let wait = &mut sent.pending;
@@ -100,11 +131,8 @@ impl Route {
             if !is_in_queue || wait.race.is_some() || now < wait.arrived + PROBE_EVERY {
                 continue;
             }
-            let process = wait.call.caller.process;
-            let last_lock =
-                *wait.lock_wait.heir_of.get_or_insert_with(|| writers.lock_holders.serial());
-            if !writers.look_for_inherited_lock(process, last_lock)
-                && writers.lock_holders.shares_any(process)
+            if !wait.needs_inspection(shared)
+                && shared.callers.holds_any(wait.call.caller.process, None)
             {
                 sent.is_by_holder = true;
                 messages.push(InSession::Call(sent.request(request_id)));
@@ -115,12 +143,8 @@ impl Route {
         }
     }
 
-    pub(super) fn search_for_deadlocks<L: RecoveryTable>(
-        &mut self,
-        writers: &Writers<L>,
-        shared: &mut Shared,
-    ) {
-        let (holders, now, mut messages) = (&writers.lock_holders, shared.now, Vec::new());
+    pub(super) fn search_for_deadlocks(&mut self, shared: &mut Shared) {
+        let (now, mut messages) = (shared.now, Vec::new());
         for (&request_id, sent) in
             self.sent.iter_mut().filter(|(_, it)| it.pending.waits_for_lock())
         {
@@ -131,7 +155,7 @@ impl Route {
             };
             let origin = (shared.config.node, self.volume, request_id);
             let mut probes =
-                holders.probes(owner, std::mem::replace(&mut sent.probing.taken_at, now));
+                shared.probes.since(owner, std::mem::replace(&mut sent.probing.taken_at, now));
             if probes.iter().any(|it| it.origin == origin) {
                 // Only the primary knows whether the lock has been granted meanwhile.
                 sent.pending.lock_wait.interrupt(Errno::EDEADLK);
@@ -142,8 +166,8 @@ impl Route {
             if is_shared && now < sent.pending.arrived + SHARED_OWNER_WAIT {
                 continue;
             }
-            let sends_probes =
-                is_shared || holders.holds_outside(sent.pending.call.caller.process, self.volume);
+            let sends_probes = is_shared
+                || shared.callers.holds_any(sent.pending.call.caller.process, Some(self.volume));
             if sent.probing.passed.len() >= ORIGINS_MAX {
                 sent.probing.passed.clear();
             }

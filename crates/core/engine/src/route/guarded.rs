@@ -6,18 +6,19 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Arrival, EioCause, Instant, Position, ProcessId, RecoveryTable, VolumeId};
+use emberfs_types::{Arrival, Caller, EioCause, Instant, Position, RecoveryTable, VolumeId};
 
 use super::barriers::is_change;
 use super::calls::is_read;
 use super::{Pending, Route, Sent};
-use crate::fencing::{Guard, TagRequests, Writers};
+use crate::callers::{Guard, Reliant, Serial, TagRequests};
+use crate::fencing::Writers;
 use crate::message::{Attempt, CallRequest, InSession};
 use crate::tags::{LockedFiles, Reliance, Tag};
 use crate::{Output, Shared};
 
-/// How long a call waits for an inspection that may show that its process has inherited no lock. It is then
-/// sent as if the process had. A note would be quicker, but makes one volume's locks depend on another.
+/// How long a call waits for an inspection that may show that it relies on no lock. It is then
+/// sent as if it did. A note would be quicker, but makes one volume's locks depend on another.
 const INSPECTION_WAIT: Duration = Duration::from_millis(50);
 
 /// How often a waiting call has other routes ask their primaries.
@@ -26,8 +27,6 @@ const ASK_INTERVAL: Duration = Duration::from_millis(50);
 /// A queued call's progress towards being guarded.
 #[derive(Debug, Default)]
 pub(super) struct GuardWait {
-    /// See [`LockHolders::guard`](crate::fencing::LockHolders::guard).
-    last_lock: Option<u64>,
     inspected_by: Option<Instant>,
     ask_at: Instant,
 }
@@ -50,9 +49,8 @@ pub(super) struct NotYet;
 
 impl Shared {
     /// Whether a process's reads of a volume must be guarded, so that no shortcut or cache may answer them.
-    pub fn must_guard_reads(&self, process: ProcessId, volume: VolumeId) -> bool {
-        !self.config.trusts_clock
-            && self.lock_holders.guard(process, volume, false, &mut None).is_some()
+    pub fn must_guard_reads(&self, caller: &Caller, volume: VolumeId) -> bool {
+        !self.config.trusts_clock && self.callers.guard(&Reliant::reader(caller, volume)).is_some()
     }
 }
 
@@ -65,60 +63,35 @@ impl Route {
     pub(super) fn guard<L: RecoveryTable>(
         &self,
         pending: &mut Pending,
-        writers: &mut Writers<L>,
+        writers: &Writers<L>,
         shared: &mut Shared,
     ) -> Result<Option<Guarded>, NotYet> {
         // A logged write needs no guard, because the lock's next holder would wait for it (R9).
         // A read's reply is checked instead, unless the clock may stop.
-        let (op, process) = (&pending.call.op, pending.call.caller.process);
+        let op = &pending.call.op;
         let needs_guard = pending.may_rely_on_locks()
             && pending.call.arrival == Arrival::Waiting
             && (is_change(op) || (is_read(op) && !shared.config.trusts_clock));
-        let wait = &mut pending.guard_wait;
-        let guard = || {
-            shared.lock_holders.guard_after(
-                pending.inspections_before,
-                (process, writers.loan(&pending.call)),
-                self.volume,
-                is_change(op),
-                &mut wait.last_lock,
-            )
-        };
+        let guard = || shared.callers.guard(&writers.reliant(&pending.call, pending.serial));
         let Some(guard) = needs_guard.then(guard).flatten() else { return Ok(None) };
         if self.checks_locally(shared) {
             // The primary would turn it back within this turn, again and again.
-            if shared.now >= shared.lock_holders.held_until(&guard) {
+            if shared.now >= shared.callers.held_until(&guard) {
                 return Err(NotYet);
             }
             let reliance = Reliance::Local(guard.clone().into());
             return Ok(Some(Guarded { guard, reliance }));
         }
-        let suspected = shared.lock_holders.suspected(&guard);
-        let (holders, last_lock) = (&shared.lock_holders, wait.last_lock.unwrap_or_default());
-        // A process needs an inspection for each change. One that makes many takes tags instead, as if it had the locks.
-        let is_repeat =
-            !suspected.is_empty() && holders.was_cleared(process, &suspected, last_lock);
-        let has_tags = is_repeat
-            && holders.have_notes(&suspected, self.volume)
-            && holders.tags(&guard, self.volume, last_lock).is_ok();
-        if !suspected.is_empty()
-            && !has_tags
-            && shared.now < *wait.inspected_by.get_or_insert(shared.now + INSPECTION_WAIT)
-        {
-            for volume in suspected {
-                writers.inspect(process, volume);
-                for lender in holders.unchecked_lenders(&guard, volume, last_lock) {
-                    writers.inspect_lender(process, lender, volume);
-                }
-            }
-            if !is_repeat || !writers.lock_holders.is_inspected_often(process) {
-                return Err(NotYet);
-            }
-        }
-        match shared.lock_holders.tags(&guard, self.volume, wait.last_lock.unwrap_or_default()) {
+        let wait = &mut pending.guard_wait;
+        let may_be_cleared = guard.is_suspected
+            && shared.now < *wait.inspected_by.get_or_insert(shared.now + INSPECTION_WAIT);
+        match shared.callers.tags(&guard, may_be_cleared) {
             Ok(tags) => Ok(Some(Guarded { guard, reliance: Reliance::Tags(tags) })),
             Err(missing) => {
-                if shared.now >= wait.ask_at {
+                if guard.is_suspected {
+                    shared.callers.inspect_for(&guard, shared.now, &mut shared.outputs);
+                }
+                if shared.now >= wait.ask_at && !missing.is_empty() {
                     wait.ask_at = shared.now + ASK_INTERVAL;
                     shared.outputs.extend(missing.into_iter().map(Output::Wake));
                 }
@@ -160,11 +133,11 @@ impl Route {
     ) {
         let guarded = sent.guard.take();
         if let Some(Guarded { reliance: Reliance::Tags(tags), .. }) = &guarded {
-            shared.lock_holders.forget_tags(tags, self.volume);
+            shared.callers.forget_tags(tags, self.volume);
         }
         let mut pending = self.retire(sent, writers);
         // No fence would stop a change whose process has exited, or has been told of its loss meanwhile.
-        let is_lost = guarded.is_none_or(|it| shared.lock_holders.has_lost(&it.guard));
+        let is_lost = guarded.is_none_or(|it| shared.callers.has_lost(&it.guard));
         if pending.id.is_none()
             || (pending.call.op.mutates() && (is_lost || pending.is_abandoned(shared)))
         {
@@ -182,14 +155,14 @@ impl Route {
         if let Some(Guarded { guard, reliance: Reliance::Tags(tags), .. }) =
             sent.guard.take_if(|_| sent.pending.call.op.mutates())
         {
-            shared.lock_holders.forget_tags(&tags, self.volume);
-            self.doubted_tags.extend(shared.lock_holders.doubt_tags(&guard, tags));
+            shared.callers.forget_tags(&tags, self.volume);
+            self.doubted_tags.extend(shared.callers.doubt_tags(&guard, tags));
         }
     }
 
     /// Whether a change of an ended session may yet be made, however long ago that session has expired here.
     pub(super) fn has_doubted_tags(&mut self, shared: &Shared) -> bool {
-        self.doubted_tags.retain(|&tag| shared.lock_holders.is_doubted(tag));
+        self.doubted_tags.retain(|&tag| shared.callers.is_doubted(tag));
         !self.doubted_tags.is_empty()
     }
 
@@ -205,13 +178,12 @@ impl Route {
         if !self.is_ready() {
             return;
         }
-        let TagRequests { wanted, doubted, asked } =
-            shared.lock_holders.take_tag_requests(self.volume);
+        let TagRequests { wanted, doubted, asked } = shared.callers.take_tag_requests(self.volume);
         for note in doubted {
             self.tell(InSession::Withdraw(note), shared);
         }
         for (volume, files) in wanted {
-            let asked = (shared.config.incarnation, asked);
+            let asked = (shared.config.incarnation, asked.0);
             self.tell(InSession::WantTag { volume, files, asked }, shared);
         }
     }
@@ -225,7 +197,7 @@ impl Route {
         shared: &mut Shared,
     ) {
         if incarnation == shared.config.incarnation {
-            shared.lock_holders.add_tag(Tag { volume: self.volume, note }, volume, files, asked);
+            shared.callers.add_tag(Tag { volume: self.volume, note }, volume, files, Serial(asked));
             shared.outputs.push_back(Output::Wake(volume));
         }
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use emberfs_types::{Call, Handle, InodeId, Lock, LockOwner, Name, ProcessId};
 
-use crate::pending_changes::ChangeNumber;
+use crate::callers::ChangeNumber;
 
 /// When a lock or a lock file was taken, and by whom.
 #[derive(Clone, Copy, Debug)]

@@ -12,9 +12,9 @@ use super::barriers::is_change;
 use super::leased_writes::LeasedWrites;
 use super::session::Session;
 use super::{Pending, Route};
+use crate::callers::{ChangeNumber, Reliant, Taken};
 use crate::fencing::{KeptLock, KeptLockFile, KeptSession, Slot, Writers};
 use crate::message::{InSession, RequestId};
-use crate::pending_changes::ChangeNumber;
 use crate::{Config, Shared};
 
 /// A kept session that no primary has confirmed yet.
@@ -62,15 +62,17 @@ impl Route {
         writers: &Writers<L>,
         shared: &Shared,
     ) -> bool {
-        let may_have_lock =
-            |process| shared.lock_holders.guard(process, self.volume, true, &mut None).is_some();
+        let may_have_lock = |caller| {
+            let change = Reliant { is_change: true, ..Reliant::reader(caller, self.volume) };
+            shared.callers.guard(&change).is_some()
+        };
         let mut changes = self.pending().filter(|it| is_change(&it.call.op));
         !self.in_doubt.is_empty()
             || writers.oldest_appended(self.volume).is_some()
-            || self.doubted_tags.iter().any(|&tag| shared.lock_holders.is_doubted(tag))
+            || self.doubted_tags.iter().any(|&tag| shared.callers.is_doubted(tag))
             || self.sent.values().any(|it| it.guard.is_some() && it.pending.call.op.mutates())
-            || self.leased.iter().any(|it| may_have_lock(it.caller.process))
-            || changes.any(|it| it.is_abandoned(shared) || may_have_lock(it.call.caller.process))
+            || self.leased.iter().any(|it| may_have_lock(&it.caller))
+            || changes.any(|it| it.is_abandoned(shared) || may_have_lock(&it.call.caller))
     }
 
     /// The session, if it holds locks and can be handed on. The route must not be used afterwards.
@@ -109,9 +111,8 @@ impl Route {
     pub fn resume<L: RecoveryTable>(
         &mut self,
         kept: KeptSession,
-        slots: Vec<Slot>,
+        slots: Vec<(Slot, Taken)>,
         since: ChangeNumber,
-        now: emberfs_types::Instant,
         writers: &mut Writers<L>,
     ) {
         self.session = Session::Unconfirmed(kept.id);
@@ -142,7 +143,7 @@ impl Route {
             kept.lock_files.into_iter().zip(slots)
         {
             let call = call_on(dir, holder, None);
-            writers.track_lock_file(slot, &call, &name, FileId { inode: file, ..call.file }, now);
+            writers.track_lock_file(slot, &call, &name, FileId { inode: file, ..call.file });
             self.holdings.made_lock_file(&call, &name, file, since);
         }
     }
@@ -163,12 +164,19 @@ impl Route {
 fn a_kept_lock_keeps_its_entry_in_the_recovery_table() {
     use emberfs_types::{Handle, Instant, LockOwner, PageCacheRole, SessionId, ShardId};
 
-    use crate::fencing::{FreeSlots, LockHolders};
+    use crate::callers::Callers;
+    use crate::fencing::FreeSlots;
 
     let recover = |table, offered: &[KeptSession]| {
         let free = FreeSlots::of(&table);
-        Writers::recover_keeping(table, ShardId::FIRST, free, LockHolders::default(), offered)
-            .unwrap()
+        Writers::recover_keeping(
+            table,
+            ShardId::FIRST,
+            free,
+            Callers::new(std::sync::Arc::new(crate::Unrelated)),
+            offered,
+        )
+        .unwrap()
     };
     let (mut writers, _) = recover(emberfs_journal::MemoryRecoveryTable::new(64), &[]);
     let (file, handle, caller) = (FileId::from_number(2), Handle(1), Caller::default());
@@ -194,8 +202,8 @@ fn a_kept_lock_keeps_its_entry_in_the_recovery_table() {
     let before = entries(&table);
     let (mut writers, mut kept) = recover(table, &[offered]);
     let (session, slots) = kept.pop().unwrap();
-    let since = crate::pending_changes::PendingChanges::default().next();
-    Route::new(volume, Instant(0), 1).resume(session, slots, since, Instant(0), &mut writers);
+    let since = crate::callers::PendingChanges::default().next();
+    Route::new(volume, Instant(0), 1).resume(session, slots, since, &mut writers);
     assert!(writers.may_hold_lock(file, LockOwner::Range(1)));
     assert_eq!(entries(&writers.into_recovery_table()), before);
 }

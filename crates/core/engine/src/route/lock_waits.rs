@@ -38,9 +38,8 @@ pub(super) struct LockWait {
     interruption: Option<Errno>,
     /// While it polls: when it may next ask for the lock, and a clone of [`Route::pollers`].
     poll: Option<(Instant, Arc<()>)>,
-    /// If it may be behind a waiter, the number of the node's latest lock when the search for one that
-    /// its process has inherited began.
-    pub heir_of: Option<u64>,
+    /// Only a waiter has kept it from the lock, so its process is inspected for a lock that it shares.
+    pub is_behind_waiter: bool,
 }
 
 impl LockWait {

@@ -6,10 +6,13 @@
 //! can be in any of the node's volumes, and would land on top of the next holder's writes.
 //!
 //! A *release* is an unlock, a downgrade, or the removal or disowning of a lock file. It is *held*
-//! in the queue while a [pending change](crate::pending_changes) that began during the lock's tenure
+//! in the queue while a [pending change](crate::callers::PendingChanges) that began during the lock's tenure
 //! is the releaser's, is the taker's, or has been abandoned by a process that may have relied on the
 //! lock. If the releaser may be dying, or `exec` may have ended its other threads, the daemon
 //! first drains its logs, so that no change of its own is still on its way to an engine.
+//!
+//! A release also waits for the commit of the changes that have returned to its holders in other volumes. Those
+//! would otherwise be lost with this node after the next holder had begun. In the lock's own volume they come first.
 
 use std::time::Duration;
 
@@ -22,10 +25,10 @@ use rustc_hash::FxHashSet;
 use super::barriers::{is_change, is_unlock, lock_barrier};
 use super::holdings::Tenure;
 use super::{Pending, Route};
+use crate::callers::{ChangeNumber, PendingChange};
 use crate::fencing::Writers;
 use crate::message::RequestId;
-use crate::pending_changes::{ChangeNumber, PendingChange};
-use crate::{Config, Drain, Output, Shared};
+use crate::{CommitWait, Config, Drain, Output, Shared};
 
 /// How long a caller waits for a release that is held. It is then answered, and the route goes on
 /// alone.
@@ -52,17 +55,24 @@ pub(super) fn is_close(call: &Call, role: PageCacheRole) -> bool {
 /// Marks the changes of a process that is closing a file whose lock it shares, or did until that was lost.
 fn abandon_at_close<L: RecoveryTable>(close: &Call, writers: &Writers<L>, shared: &Shared) {
     let process = close.caller.process;
-    shared.pending_changes.abandon(process, Some(close.file));
-    if writers.is_unaware_heir(close) {
-        shared.pending_changes.void(|it| it.process == process);
+    shared.callers.changes().abandon(process, Some(close.file));
+    if writers.is_unaware_sharer(close) {
+        shared.callers.changes().void(|it| it.process == process);
     }
 }
 
 impl Hold {
     /// Begins a release's wait for changes. Its caller may have seen a child end in the middle of one.
-    fn for_changes(release: &Call, tenure: Tenure, shared: &Shared) -> Self {
-        let (changes, holders) = (&shared.pending_changes, holders(release, tenure));
+    fn for_changes(release: &Call, tenure: Tenure, shared: &mut Shared) -> Self {
+        let (changes, holders) = (shared.callers.changes(), holders(release, tenure));
         changes.look_for_exits(release.file, holders.as_ref().map(|it| &it[..]), tenure.since);
+        let (releaser, locks) = (release.caller.process, release.file.volume);
+        let writers = [releaser, tenure.taker, tenure.opener.unwrap_or(releaser)];
+        for (process, volume) in changes.written_outside(&writers, locks) {
+            let number = changes.begin(releaser, volume, false).expect("no caller is looked for");
+            let wait = CommitWait { volume, process, holds: (number, locks) };
+            shared.outputs.push_back(Output::AwaitCommit(wait));
+        }
         Self::Changes(tenure, changes.next())
     }
 }
@@ -99,11 +109,11 @@ impl Route {
         shared: &mut Shared,
     ) -> bool {
         let Pending { id, ref call, role, .. } = *pending;
-        let (process, changes) = (call.caller.process, &shared.pending_changes);
+        let (process, changes) = (call.caller.process, shared.callers.changes());
         let tenure = self.tenure_ended_by(call, id.is_none());
         let shares_lock = is_close(call, role)
             && (call.handle.is_some_and(|it| self.holdings.has_lock_through(call.file.inode, it))
-                || writers.is_unaware_heir(call));
+                || writers.is_unaware_sharer(call));
         let may_be_dying =
             shares_lock || (tenure.is_some() && (id.is_none() || is_close(call, role)));
         // The program after an `exec` has a new channel, or does without.
@@ -221,13 +231,12 @@ impl Route {
                 let id = pending.id.take().expect("it has just been checked");
                 shared.answer(id, Ok(Reply::Done));
                 // A change that is still queued in another volume needs the record, or it would go unguarded.
-                let (process, changes) = (pending.call.caller.process, &shared.pending_changes);
+                let (process, changes) = (pending.call.caller.process, shared.callers.changes());
                 let is_far = |it: &PendingChange| {
                     (it.process == process || it.is_abandoned) && it.volume != self.volume
                 };
                 // So does a write that was logged after the lock may have passed on.
-                let had_lapsed =
-                    pending.arrived >= shared.lock_holders.session_lasts_until(self.volume);
+                let had_lapsed = pending.arrived >= shared.callers.session_lasts_until(self.volume);
                 if !had_lapsed && !changes.any(ChangeNumber::default()..changes.next(), is_far) {
                     self.forget_holder(&pending, writers);
                 }
@@ -258,7 +267,7 @@ impl Route {
         if let Some(number) = pending.number.take_if(|_| self.session.id().is_none()) {
             self.in_doubt.push_back((number, shared.now + TIMING.session_expiry()));
             // The error may well make the process exit.
-            shared.find_ancestors(pending.call.caller.process);
+            shared.callers.find_ancestors(pending.call.caller.process);
         }
     }
 
@@ -268,7 +277,7 @@ impl Route {
             return shared.wake_soon();
         }
         while let Some((number, _)) = self.in_doubt.pop_front_if(|(_, until)| *until <= time) {
-            shared.pending_changes.end(number);
+            shared.callers.changes().end(number);
         }
         if let Some(&(_, until)) = self.in_doubt.front() {
             shared.wake_at(until);
@@ -278,14 +287,14 @@ impl Route {
 
 impl Pending {
     /// Puts the call after the changes so far. Returns false for a change whose process has ended.
-    fn take_place(&mut self, tenure: Option<Tenure>, shared: &Shared) -> bool {
+    fn take_place(&mut self, tenure: Option<Tenure>, shared: &mut Shared) -> bool {
         let call = &self.call;
         self.hold = tenure.map(|tenure| Hold::for_changes(call, tenure, shared));
         if self.id.is_none() || !is_change(&call.op) || matches!(call.arrival, Arrival::Logged(_)) {
             return true;
         }
         let may_outlive_process = self.role == PageCacheRole::Bypassed;
-        self.number = shared.pending_changes.begin(
+        self.number = shared.callers.changes().begin(
             call.caller.process,
             call.file.volume,
             may_outlive_process,
@@ -306,7 +315,7 @@ impl Pending {
                     && holders.is_none_or(|all| it.may_rely_on(call.file, &all));
                 is_holder(it.process) || (it.is_abandoned && (is_related || may_be_related))
             };
-            if !shared.pending_changes.any(since..until, concerns) {
+            if !shared.callers.changes().any(since..until, concerns) {
                 self.hold = None;
             }
         }

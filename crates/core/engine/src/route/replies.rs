@@ -13,6 +13,7 @@ use super::{Pending, Race, Route, Sent};
 use crate::Shared;
 use crate::fencing::{Unconfirmed, Writers};
 use crate::message::{BEHIND_WAITER, CallReply, Dedup, InSession, RequestId};
+use crate::primary::lock_files;
 use crate::primary::pacing::PAUSE_MAX;
 use crate::stalls::Wait;
 use crate::tags::REVOKED;
@@ -40,7 +41,7 @@ impl Route {
             return self.handle_revoked(sent, writers, shared);
         }
         if answer == Err(BEHIND_WAITER) && matches!(sent.pending.call.op, Op::Lock { .. }) {
-            if sent.pending.begin_heir_search(writers) {
+            if sent.pending.look_for_shared_lock(shared) {
                 self.take_grants(grants, None, shared);
                 // Its owner's unlock may be queued, and must still follow it.
                 let pending = self.retire(sent, writers);
@@ -59,7 +60,7 @@ impl Route {
         if answer.is_ok() && writers.pay_owed_error(call) {
             answer = Err(EioCause::Fenced.report(call.file, call.caller.process.pid));
         }
-        if sent.pending.may_have_read_without_lock(writers, shared.now) {
+        if sent.pending.may_have_read_without_lock(writers) {
             self.take_grants(grants, None, shared);
             return self.repeat(sent, writers, shared);
         }
@@ -75,7 +76,7 @@ impl Route {
             let slot = sent.unconfirmed.take().expect("only a call with a slot is unstable");
             writers.appended(slot, call, named, position);
             if sent.lock.is_some() {
-                shared.lock_holders.note_unstable_grant(self.volume);
+                shared.callers.note_unstable_grant(self.volume);
             }
         }
         let (mut undo, mut raced_grant) = (None, None);
@@ -87,7 +88,7 @@ impl Route {
                 Some(slot) => {
                     writers.locked(slot, call, lock.owner, sent.pending.role);
                     let opener = call.handle.and_then(|it| writers.opener(it));
-                    self.holdings.locked(call, lock, opener, shared.pending_changes.next());
+                    self.holdings.locked(call, lock, opener, shared.callers.changes().next());
                     raced_grant = sent.pending.race.map(|_| lock);
                     // An unlock that is still unanswered may have come before this.
                     let key = Some((call.file.inode, lock.owner));
@@ -152,8 +153,8 @@ impl Route {
                     undo = Some(disowning(call.caller.process, file));
                 } else if let Some(slot) = sent.lock.take() {
                     let call = &Call { file: dir, ..call.clone() };
-                    writers.made_lock_file(slot, call, name, file, shared.now);
-                    let since = shared.pending_changes.next();
+                    writers.made_lock_file(slot, call, name, file);
+                    let since = shared.callers.changes().next();
                     self.holdings.made_lock_file(call, name, file.inode, since);
                 }
             }
@@ -238,10 +239,12 @@ impl Route {
         shared: &mut Shared,
     ) {
         let call = &pending.call;
-        pending.number.inspect(|&number| shared.pending_changes.end(number));
+        pending.number.inspect(|&number| shared.callers.changes().end(number));
         self.barriers.lower(call);
         if let Arrival::Logged(_) = call.arrival {
             shared.logging.end_write(call.file);
+        } else if pending.id.is_none() && call.op == lock_files::disowning() {
+            writers.disowned(call.file);
         }
         if pending.timeout != Timeout::Reported {
             self.answer_caller(&pending, answer, writers, shared);

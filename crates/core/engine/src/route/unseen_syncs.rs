@@ -13,5 +13,5 @@ pub(super) fn must_commit_first(call: &Call, shared: &Shared) -> bool {
     matches!(call.caller.recipient, Recipient::Kernel(_))
         && !matches!(call.op, Op::Lock { .. })
         && (call.handle.is_none()
-            || !shared.pending_changes.has_exit_guard(call.caller.process, shared.config.shard))
+            || !shared.callers.changes().has_exit_guard(call.caller.process, shared.config.shard))
 }

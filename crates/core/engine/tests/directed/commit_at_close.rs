@@ -1,9 +1,10 @@
-//! A `close` or an exit waits for the commit of the changes that have returned to its process (R2).
+//! A `close`, an exit or an unlock waits for the commit of the changes that have returned to its process (R2).
 
 use std::time::Duration;
 
-use emberfs_types::{Errno, Op, Reply};
+use emberfs_types::{Errno, Lock, LockMode, LockOwner, NodeId, Op, Reply};
 
+use crate::exits::run_both;
 use crate::rig::{A, B, D, Open, Rig, write};
 
 const READ: Op = Op::Read { offset: 0, len: 100 };
@@ -125,4 +126,79 @@ fn assert_exits_in_time(rig: &mut Rig, writer: Open, began: emberfs_types::Insta
     assert_eq!(rig.close(writer, false), Err(Errno::EIO));
     assert_eq!(rig.close(writer, true), Ok(Reply::Done));
     assert!(rig.now() - began < Duration::from_secs(5), "it took {:?}", rig.now() - began);
+}
+
+fn set(mode: LockMode) -> Op {
+    let lock = Lock { owner: LockOwner::Range(1), mode, start: 0, end: Lock::END, pid: 0 };
+    Op::Lock { lock, wait: false }
+}
+
+/// A process on `node` that has the library, a lock in the first volume, and a file open in the second.
+fn holder_and_writer(node: NodeId) -> (Rig, Rig, Open, Open) {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let holder = locks.create(node);
+    let writer = Open { pid: holder.pid, handle: data.new_handle(), ..data.create(node) };
+    data.use_library(writer);
+    data.call(writer, Op::Open { access: 6 }).unwrap();
+    // Another node than the primary earns a write lease by this.
+    for _ in 0..4 {
+        data.call(writer, write("old")).unwrap();
+        run_both(&mut locks, &mut data, Duration::from_millis(50));
+    }
+    locks.call(holder, set(LockMode::Exclusive)).unwrap();
+    (locks, data, holder, writer)
+}
+
+/// `E10c`.
+#[test]
+fn a_lock_does_not_pass_on_before_its_holders_write_to_another_volume_is_committed() {
+    for (node, is_logged) in [(A, true), (A, false), (D, false)] {
+        let (mut locks, mut data, holder, writer) = holder_and_writer(node);
+        data.delay(move |from, _, _| from == node);
+        if is_logged {
+            data.log(writer, write("new"));
+        } else {
+            data.call(writer, write("new")).unwrap();
+        }
+        let unlock = locks.begin(holder, set(LockMode::Unlocked));
+        run_both(&mut locks, &mut data, Duration::from_millis(200));
+        assert_eq!(locks.answer(unlock), None, "the unlock has passed an uncommitted write");
+        let rival = locks.open(B, holder.file);
+        assert_eq!(locks.call(rival, set(LockMode::Exclusive)), Err(Errno::EAGAIN));
+
+        data.heal();
+        run_both(&mut locks, &mut data, Duration::from_millis(20));
+        assert_eq!(locks.answer(unlock), Some(Ok(Reply::Done)));
+        data.isolate(&[node]);
+        data.run(LONG);
+        let reader = data.open(B, writer.file);
+        assert_eq!(data.call(reader, READ), Ok(Reply::Data("new".into())));
+    }
+}
+
+#[test]
+fn a_lock_passes_on_although_its_holders_write_to_another_volume_is_never_committed() {
+    let (mut locks, mut data, holder, writer) = holder_and_writer(A);
+    data.isolate(&[A]);
+    data.call(writer, write("lost")).unwrap();
+    let unlock = locks.begin(holder, set(LockMode::Unlocked));
+    run_both(&mut locks, &mut data, Duration::from_millis(1100));
+    assert_eq!(locks.answer(unlock), Some(Ok(Reply::Done)));
+    run_both(&mut locks, &mut data, Duration::from_secs(4));
+    let rival = locks.open(B, holder.file);
+    locks.call(rival, set(LockMode::Exclusive)).unwrap();
+}
+
+/// A delivery agent writes to one volume after another. The second shard does not run at the end.
+#[test]
+fn an_unlock_does_not_ask_a_volume_in_which_its_process_has_nothing_left() {
+    let (mut locks, mut data, holder, writer) = holder_and_writer(A);
+    data.call(writer, Op::Release).unwrap();
+    locks.begin(holder, set(LockMode::Unlocked));
+    run_both(&mut locks, &mut data, Duration::from_millis(20));
+    locks.call(holder, set(LockMode::Exclusive)).unwrap();
+    let unlock = locks.begin(holder, set(LockMode::Unlocked));
+    locks.run(Duration::from_millis(20));
+    assert_eq!(locks.answer(unlock), Some(Ok(Reply::Done)));
 }

@@ -550,7 +550,6 @@ fn a_killed_strangers_stalled_change_does_not_fail_the_removal_of_a_lock_file() 
     let mut rig = Rig::new();
     let (holder, stranger) = (process(D, 1001), process(D, 1000));
     rig.call(holder, create(LOCK_FILE)).unwrap();
-    rig.ancestors.insert(stranger.pid, vec![999]);
     rig.use_library(stranger);
     begin_delayed_append(&mut rig, stranger);
     rig.exit(stranger);
@@ -573,7 +572,7 @@ fn a_killed_process_delays_only_the_locks_of_its_ancestors_and_those_that_it_sha
             "child of opener" => opener.pid,
             _ => 2000,
         };
-        rig.ancestors.insert(killed.pid, vec![parent, 999]);
+        rig.kernel.set_parent(killed.pid, Some(parent));
         rig.use_library(killed);
         let own = Open { pid: killed.pid, ..rig.create(D) };
         rig.call(own, lock(1, false)).unwrap();

@@ -1489,13 +1489,13 @@ fn a_child_that_has_closed_a_lost_flock_cannot_write_through_an_heirs_descriptor
     }
 }
 
-/// `XF2`.
+/// `XF2`. The job is older than the lock, so it is not of its family.
 #[test]
 fn a_loser_above_a_descriptors_opener_does_not_stop_writes_through_it() {
     let mut rig = Rig::new();
-    let scheduler = rig.create(D);
+    let (scheduler, log) = (rig.create(D), rig.create(D));
+    let job = Open { file: log.file, handle: rig.new_handle(), ..rig.fork(scheduler) };
     rig.call(scheduler, crate::locks::lock(1)).unwrap();
-    let job = Open { pid: child_of(scheduler), handle: rig.new_handle(), ..rig.create(D) };
     rig.call(job, Op::Open { access: 6 }).unwrap();
     rig.crash(D);
     rig.call(Open { pid: child_of(job), ..job }, write("sound")).expect("it was not lent");

@@ -55,9 +55,9 @@ impl Family {
         } else {
             locks.call(parent, flock(parent, LockMode::Exclusive)).unwrap();
         }
+        data.kernel.set_parent(CHILD, Some(parent.pid));
         let child = Open { pid: CHILD, ..data.create(node) };
         data.call(child, Op::Sync).unwrap();
-        data.ancestors.insert(CHILD, vec![parent.pid, 999]);
         let probe = data.use_library(child);
         let mut family = Self { locks, data, release, parent, child, probe };
         // This gets the tag of a lock that the child may have inherited.
@@ -141,6 +141,7 @@ fn a_change_that_reaches_its_engine_after_the_release_is_not_made() {
 fn the_late_change_of_a_child_with_unknown_ancestors_is_not_made() {
     check(|mut family, end| {
         let child = Open { pid: CHILD + 1, ..family.child };
+        family.data.kernel.set_parent(child.pid, None);
         let probe = family.data.use_library(child);
         end(&probe);
         family.release();

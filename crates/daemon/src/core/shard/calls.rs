@@ -1,11 +1,10 @@
 //! Carries calls from the mount and the library to a shard's engine, and their answers back.
 
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
-use emberfs_engine::{Admitted, Close, Drain, ProcessProbe};
+use emberfs_engine::{Close, Drain, HostEvent};
 use emberfs_fuse::{CallbackView, StallView};
 use emberfs_shm::now;
 use emberfs_shm_server::{Intercepted, Loss, Output, Server};
@@ -20,6 +19,7 @@ use super::{Input, Shard};
 use crate::core::completion::Reply;
 use crate::core::polling::Poller;
 use crate::core::{Engine, mount};
+use crate::kernel::KernelProbe;
 
 impl Shard {
     /// Admits a call from the mount. The library's probes are answered here, and never reach the
@@ -31,7 +31,9 @@ impl Shard {
         }
         self.tend_at = self.now;
         let mut session = self.common.mount.session();
-        session.take_failed_writes(self.id).for_each(|it| self.engine.handle_failed_write(it));
+        session
+            .take_failed_writes(self.id)
+            .for_each(|it| self.engine.handle_host(HostEvent::FailedWrite(it)));
         let Some(mut call) = session.check_call(id, call, &EngineCallbacks(&self.engine, self.id))
         else {
             return self.replies.extend(session.take_replies().map(Reply::Mount));
@@ -39,7 +41,7 @@ impl Shard {
         let origin = session.origin(id);
         drop(session);
         if let Some(owner) = origin.lock_owner {
-            self.engine.note_lock_owner(call.caller.process, owner);
+            self.engine.handle_host(HostEvent::LockOwner(call.caller.process, owner));
         }
         match self.library.intercept(id, &mut call, origin) {
             Intercepted::Answered(answer) => {
@@ -69,7 +71,7 @@ impl Shard {
                 if call.handle.is_some() && call.op.mutates() {
                     let process = call.caller.process;
                     let has_guard = self.library.has_exit_guard(process);
-                    self.engine.note_exit_guard(process, has_guard);
+                    self.engine.handle_host(HostEvent::ExitGuard(process, has_guard));
                     if has_guard && !matches!(call.op, Op::Lock { .. }) {
                         self.library.note_mount_change(id, process);
                     }
@@ -98,7 +100,8 @@ impl Shard {
     pub(in crate::core) fn kept_sessions(&mut self) -> Option<Vec<emberfs_engine::KeptSession>> {
         self.engine.confine_fences();
         // The kernel repeats its unanswered requests. Nobody would repeat the library's close.
-        let is_at_risk = !self.library.has_handed_on_all() || self.admission.holds_any();
+        let is_at_risk =
+            !self.library.has_handed_on_all() || self.engine.throttled().next().is_some();
         let kept = self.engine.kept_sessions()?;
         Some(if is_at_risk { Vec::new() } else { kept })
     }
@@ -147,8 +150,7 @@ impl Shard {
                 Output::Loss(loss) => fence(loss, &mut self.engine),
                 Output::NewProcess(process, pidfd) => {
                     let probe = KernelProbe { pid: process.pid, pidfd };
-                    self.engine.handle_process_log(process, Arc::new(probe));
-                    self.engine.handle_new_channel(process);
+                    self.engine.handle_host(HostEvent::Connected(process, Arc::new(probe)));
                 }
                 // The library then makes the call through the mount.
                 Output::Call(id, call) if self.must_postpone(&call) => {
@@ -160,11 +162,7 @@ impl Shard {
                     self.library.begin_walk(id, &mut Counted(&mut self.engine, &mut self.activity));
                 }
                 Output::Interrupt(id) => self.engine.handle_interrupt(id),
-                Output::Exiting(process) => {
-                    self.admission.admit_process(process);
-                    self.hand_in_admitted();
-                    self.engine.handle_exiting(process);
-                }
+                Output::Exiting(process) => self.engine.handle_host(HostEvent::Exiting(process)),
                 Output::Close { id, process, open, began } => {
                     self.close(id, Close { process, open, began });
                 }
@@ -188,10 +186,6 @@ impl Shard {
 
     /// Answers a close, now or once its changes are committed. Returns whether the engine has new input.
     fn close(&mut self, id: CallId, close: Close) -> bool {
-        if close.open.is_none() {
-            let is_exiting = || emberfs_host::ProcStatus::all_lack_descriptors(close.process.pid);
-            self.engine.end_lock_files(close.process, is_exiting);
-        }
         self.engine.handle_close(id, close).is_none_or(|answer| self.answer(id, answer))
     }
 
@@ -203,20 +197,8 @@ impl Shard {
 
     pub(super) fn admit(&mut self, id: CallId, call: Call) {
         self.activity.begin(id, &call);
-        self.admission.push(id, call, self.now);
-        self.hand_in_admitted();
-    }
-
-    pub(super) fn hand_in_admitted(&mut self) {
-        while let Some(admitted) = self.admission.pop() {
-            match admitted {
-                Admitted::Call(id, call) => {
-                    let role = self.role(id, &call);
-                    self.engine.handle_call_with_role(id, call, role);
-                }
-                Admitted::Fragment(fragment) => self.engine.handle_fragment(fragment),
-            }
-        }
+        let role = self.role(id, &call);
+        self.engine.admit(id, call, role);
     }
 
     /// Carries out [`Output::Drain`](emberfs_engine::Output::Drain). A shard runs a task only after it
@@ -227,14 +209,10 @@ impl Shard {
         }
         let (asker, left) = (self.id, Arc::new(AtomicUsize::new(ShardId::COUNT)));
         self.common.mailboxes.tell_all(move |shard| {
-            if drain.follows_fence {
-                shard.engine.revoke_cached();
-            }
             shard.library.decline_begun_changes(drain.process);
-            shard.admission.admit_process(drain.process);
-            shard.hand_in_admitted();
+            shard.engine.handle_host(HostEvent::Draining(drain));
             if left.fetch_sub(1, SeqCst) == 1 {
-                shard.common.mailboxes.tell(asker, move |it| it.engine.handle_drained(drain));
+                shard.common.mailboxes.report(asker, HostEvent::Drained(drain));
             }
         });
     }
@@ -263,7 +241,7 @@ impl Shard {
             );
             false
         } else if VolumeAdmin::owns(id) {
-            self.engine.handle_exit(self.volume_admin.finish(id, answer));
+            self.engine.handle_host(HostEvent::Exited(self.volume_admin.finish(id, answer)));
             true
         } else {
             self.library.observe(id, &answer);
@@ -309,7 +287,9 @@ impl Shard {
             session.abandon_overdue(self.id, self.now, &mut EngineStalls(&mut self.engine));
         let (next, again) = session.tick(self.now, &EngineCallbacks(&self.engine, self.id));
         mount::report_invalidations(&mut session, &self.common.mailboxes);
-        session.take_failed_writes(self.id).for_each(|it| self.engine.handle_failed_write(it));
+        session
+            .take_failed_writes(self.id)
+            .for_each(|it| self.engine.handle_host(HostEvent::FailedWrite(it)));
         while let Some(volume) = session.pop_unreported_change() {
             let rescan = move |shard: &mut Self| shard.engine.handle_unreported_change(volume);
             self.common.mailboxes.tell(ShardId::of(volume), rescan);
@@ -326,22 +306,6 @@ impl Shard {
         for (id, call) in again {
             self.hand_in_from_mount(id, call);
         }
-    }
-}
-
-struct KernelProbe {
-    pid: u32,
-    pidfd: Arc<OwnedFd>,
-}
-
-impl ProcessProbe for KernelProbe {
-    fn has_exited(&self) -> bool {
-        !emberfs_host::is_alive(&self.pidfd)
-    }
-
-    fn is_exiting(&self) -> bool {
-        // Once it has been reaped, its pid can be another's.
-        emberfs_host::ProcStatus::all_lack_descriptors(self.pid) || self.has_exited()
     }
 }
 
@@ -374,7 +338,7 @@ impl StallView for EngineStalls<'_> {
     }
 
     fn fence(&mut self, process: ProcessId, volume: VolumeId) {
-        self.0.handle_abandoned(process, volume);
+        self.0.handle_host(HostEvent::Abandoned(process, volume));
     }
 }
 
@@ -383,12 +347,12 @@ pub(super) fn fence(loss: Loss, engine: &mut Engine) {
     match loss {
         Loss::Write(process, file) => {
             EioCause::LostWrite.report(file, process.pid);
-            engine.handle_lost_write(process, file);
+            engine.handle_host(HostEvent::LostWrite(process, file));
         }
         Loss::Doubt(process, volume) => {
             tracing::warn!(pid = process.pid, %volume, "fencing a process whose change got no answer");
-            engine.handle_doubt(process, volume);
+            engine.handle_host(HostEvent::Doubt(process, volume));
         }
-        Loss::FailedWrite(handle) => engine.handle_failed_write(handle),
+        Loss::FailedWrite(handle) => engine.handle_host(HostEvent::FailedWrite(handle)),
     }
 }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 use std::{io, thread};
 
-use emberfs_engine::LostLock;
+use emberfs_engine::{HostEvent, SharedLock};
 
 use super::Shard;
 use crate::ended_mounts::{Mounts, pids};
@@ -30,7 +30,7 @@ impl Shard {
                 // After a search that has failed, every file counts as open.
                 let is_sure = (0..SEARCHES).all(|_| find_users(&mut locks, &mounts).is_ok());
                 for (lock, _) in locks.extract_if(.., |(_, user)| is_sure && user.is_none()) {
-                    mailboxes.tell(id, move |it: &mut Self| it.engine.handle_last_close(lock));
+                    mailboxes.report(id, HostEvent::LastClose(lock.handle));
                 }
                 thread::sleep(LOOK_EVERY);
             }
@@ -40,7 +40,7 @@ impl Shard {
 }
 
 /// Gives each lock a process that has its file open, if there is any.
-fn find_users(locks: &mut [(LostLock, Option<u32>)], mounts: &Mounts) -> io::Result<()> {
+fn find_users(locks: &mut [(SharedLock, Option<u32>)], mounts: &Mounts) -> io::Result<()> {
     for (lock, user) in &mut *locks {
         user.take_if(|pid| !mounts.has_open(*pid, lock.handle, lock.file));
     }

@@ -25,7 +25,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use emberfs_admin::{Config, ConfigError};
-use emberfs_engine::{Admission, Message, Output, SyncPoint};
+use emberfs_engine::{HostEvent, Message, Output, SyncPoint};
 use emberfs_host::{Handles, ProcStatus};
 use emberfs_net::{Accepted, Endpoint, Lane, Net, Settings, Tls, Traffic};
 use emberfs_shm::now;
@@ -101,7 +101,6 @@ pub struct Shard {
     home: PollSet,
     inbox: Inbox<Input>,
     engine: Engine,
-    admission: Admission,
     net: Net<Wire>,
     bulk: BulkLinks,
     library: Server,
@@ -198,7 +197,6 @@ impl Shard {
             home: home.clone(),
             inbox,
             engine,
-            admission: Admission::default(),
             net,
             bulk,
             library,
@@ -361,10 +359,9 @@ impl Shard {
                 poller.note_backlog(self.now);
             }
         }
-        if self.admission.deadline() <= self.now {
+        if self.engine.share_deadline() <= self.now {
             self.take_outputs(poller)?;
-            self.admission.admit_share(self.now);
-            self.hand_in_admitted();
+            self.engine.admit_share();
         }
         Ok(())
     }
@@ -382,9 +379,7 @@ impl Shard {
             Input::Exit(process) => {
                 self.library.handle_exit(process);
                 self.admit_library_calls();
-                self.admission.handle_exit(process);
-                self.hand_in_admitted();
-                self.engine.handle_exit(process);
+                self.engine.handle_host(HostEvent::Exited(process));
             }
             Input::Event(event) => {
                 self.is_untidy = true;
@@ -410,7 +405,6 @@ impl Shard {
     fn carry_out(&mut self, poller: &mut Poller) -> Result<(), Error> {
         let mut again = true;
         while again {
-            self.engine.set_bulk_only(self.admission.is_bulk_only(self.now));
             self.deadline = self.engine.turn();
             self.confirm_changes();
             again = self.take_outputs(poller)?;
@@ -423,10 +417,9 @@ impl Shard {
         if self.library.has_new_changes() {
             self.confirm_changes();
         }
-        self.admission.look_ahead(|| self.engine.uncommitted());
         self.finish_syncs();
         self.tend_mount();
-        self.deadline = self.deadline.min(self.admission.deadline()).min(self.tend_at);
+        self.deadline = self.deadline.min(self.engine.share_deadline()).min(self.tend_at);
         self.library.turn(|volume| self.engine.permit(volume));
         self.engine.handle_permits_published();
         for job in self.jobs.drain(..) {
@@ -459,6 +452,10 @@ impl Shard {
                     Output::Forward(id, call, role) => was_called |= self.forward(id, *call, role),
                     Output::Invalidation(invalidation) => self.invalidate(invalidation, poller),
                     Output::Drain(drain) => self.drain(drain),
+                    Output::AwaitCommit(wait) => {
+                        let shard = ShardId::of(wait.volume);
+                        self.common.mailboxes.report(shard, HostEvent::AwaitCommit(wait));
+                    }
                     Output::Wake(volume) => {
                         let wake = move |shard: &mut Self| shard.engine.wake_route(volume);
                         self.common.mailboxes.tell(ShardId::of(volume), wake);
@@ -473,13 +470,13 @@ impl Shard {
                     Output::CheckRefusal(refused) => {
                         let blocked = ProcStatus::blocked_signals(refused.thread);
                         if !blocked.is_some_and(emberfs_shm::is_upgrade_mask) {
-                            self.engine.handle_seen_refusal(refused);
+                            self.engine.handle_host(HostEvent::SeenRefusal(refused));
                         }
                     }
-                    Output::FindAncestors(process) => {
-                        let known = self.library.take_ancestors(process);
-                        if let Some(pids) = known.or_else(|| emberfs_host::ancestors(process.pid)) {
-                            self.engine.handle_ancestors(process, pids);
+                    Output::Search(search) => self.search(search)?,
+                    Output::Watch(process) => {
+                        if !self.common.mount.processes().watch(process) {
+                            self.common.mailboxes.shard(self.id).post(Input::Exit(process));
                         }
                     }
                     Output::StopLogging => self.library.stop_logging(),

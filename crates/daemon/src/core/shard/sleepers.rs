@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use emberfs_engine::QueueHead;
+use emberfs_engine::{HostEvent, QueueHead};
 use emberfs_fuse::{Sleepers, may_make_several_changes, thread_start};
 use emberfs_shm::now;
 use emberfs_types::Instant;
@@ -24,9 +24,7 @@ impl Shard {
                 && let Some(common) = common.upgrade()
             {
                 let started = thread_start(holder.thread).unwrap_or_default();
-                common
-                    .mailboxes
-                    .tell(id, move |it: &mut Shard| it.engine.handle_no_sleepers(holder, started));
+                common.mailboxes.report(id, HostEvent::NoSleepers(holder, started));
             }
         });
         Ok(())

@@ -137,7 +137,7 @@ mod tests {
             let node = Arc::new(NodeWide::new(None, processes, || Version::NEWEST).unwrap());
             let process = ProcessId { pid: std::process::id(), started: 0 };
             let pidfd = pidfd_open(getpid(), PidfdFlags::empty()).unwrap();
-            let (shared, _) = node.authenticators.of(process, pidfd.into(), Tenant::User(0));
+            let shared = node.authenticators.of(process, pidfd.into(), Tenant::User(0));
             let mut host = Host::of(Path::new("/"), node).unwrap();
             let caller =
                 Caller { uid: geteuid().as_raw(), gid: getegid().as_raw(), ..Caller::default() };

@@ -14,24 +14,19 @@
 //! its process has ended. A release abandons the numbered changes of those that have ended. One of the
 //! two must notice.
 //!
-//! A write that has returned is not here, because other calls on its file wait for it (R8, R9).
+//! A write that has returned is not here, because other calls on its file wait for it (R8, R9). While a release
+//! in another volume [waits for its commit](crate::CommitWait), that wait stands in for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use emberfs_types::{FileId, ProcessId, ShardId, VolumeId};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
+use super::ProcessProbe;
 use crate::counts::count_down;
-
-/// Asks the kernel about a process that uses the library.
-pub trait ProcessProbe: Send + Sync {
-    /// Whether its parent can reap it. This is asked for each change, and must be cheap.
-    fn has_exited(&self) -> bool;
-    /// Whether it has let go of its descriptors. That comes earlier, and the reader of its pipe can see it.
-    fn is_exiting(&self) -> bool;
-}
 
 /// A change's place in the order of arrival at the node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,8 +42,8 @@ pub(crate) struct PendingChange {
     is_void: bool,
     /// The locked files that its process has closed since.
     closed: Vec<FileId>,
-    /// The pids of its process's ancestors, if they are known.
-    ancestors: Option<Arc<[u32]>>,
+    /// Its process's ancestors, if they are known.
+    ancestors: Option<Arc<[ProcessId]>>,
 }
 
 impl PendingChange {
@@ -60,7 +55,7 @@ impl PendingChange {
     /// Whether its process is known to have shared the descriptor of a lock on `file`, or to have been
     /// started by one of that lock's `holders`.
     pub fn is_related_to(&self, file: FileId, holders: &[ProcessId]) -> bool {
-        let has_holder = |pids: &[u32]| holders.iter().any(|it| pids.contains(&it.pid));
+        let has_holder = |all: &[ProcessId]| holders.iter().any(|it| all.contains(it));
         self.closed.contains(&file)
             || holders.contains(&self.process)
             || self.ancestors.as_deref().is_some_and(has_holder)
@@ -72,9 +67,8 @@ impl PendingChange {
     }
 }
 
-/// Clones share the table.
-#[derive(Clone, Default)]
-pub(crate) struct PendingChanges(Arc<Mutex<Table>>);
+#[derive(Default)]
+pub(crate) struct PendingChanges(Mutex<Table>);
 
 #[derive(Default)]
 struct Table {
@@ -82,23 +76,36 @@ struct Table {
     changes: BTreeMap<ChangeNumber, PendingChange>,
     next: ChangeNumber,
     users: FxHashMap<ProcessId, LibraryUser>,
-    /// How many of those descend from each pid.
-    descendants: FxHashMap<u32, u32>,
+    /// How many of those descend from each process.
+    descendants: FxHashMap<ProcessId, u32>,
 }
 
 /// A process that uses the library.
+#[derive(Default)]
 struct LibraryUser {
     /// A bit for each shard that has a log of it.
     shards: u32,
     /// A bit for each shard that has last seen it with an exit guard.
     guarded: u32,
-    probe: Arc<dyn ProcessProbe>,
-    ancestors: Option<Arc<[u32]>>,
+    probe: Option<Arc<dyn ProcessProbe>>,
+    ancestors: Option<Arc<[ProcessId]>>,
     /// The number that its latest channel took. A process needs new channels after an `exec`.
     connected: ChangeNumber,
     /// How many locks its ancestors have released, and after how many of them it was last seen not to be exiting.
     releases: u64,
     outlived: u64,
+    /// The volumes in which a change may have returned to it ahead of its commit.
+    written: SmallVec<[VolumeId; 2]>,
+}
+
+impl Table {
+    fn note_written(&mut self, process: ProcessId, volume: VolumeId) -> Option<&LibraryUser> {
+        let user = self.users.get_mut(&process)?;
+        if !user.written.contains(&volume) {
+            user.written.push(volume);
+        }
+        Some(user)
+    }
 }
 
 impl PendingChanges {
@@ -114,9 +121,9 @@ impl PendingChanges {
         may_outlive_process: bool,
     ) -> Option<ChangeNumber> {
         let mut table = self.lock();
-        let user = table.users.get(&process);
+        let user = table.note_written(process, volume);
         let (closed, ancestors) = (Vec::new(), user.and_then(|it| it.ancestors.clone()));
-        let probe = user.filter(|_| may_outlive_process).map(|it| Arc::clone(&it.probe));
+        let probe = user.filter(|_| may_outlive_process).and_then(|it| it.probe.clone());
         let unchecked = user.filter(|it| it.outlived < it.releases).map(|it| it.releases);
         // No release tells a process whose ancestors are unknown to look.
         let must_look = unchecked.is_some() || ancestors.is_none();
@@ -143,6 +150,29 @@ impl PendingChanges {
             self.lock().users.entry(process).and_modify(|it| it.outlived = releases);
         }
         Some(number)
+    }
+
+    /// Notes that a process may log a write to a volume, without having made any change there.
+    pub fn note_logging(&self, process: ProcessId, volume: VolumeId) {
+        self.lock().note_written(process, volume);
+    }
+
+    /// Notes that a process's changes to a volume are committed, and that it can log no more there.
+    pub fn note_committed(&self, process: ProcessId, volume: VolumeId) {
+        self.lock().users.entry(process).and_modify(|it| it.written.retain(|it| *it != volume));
+    }
+
+    /// The volumes but one in which each of some processes may have changes that are not committed.
+    pub fn written_outside(
+        &self,
+        writers: &[ProcessId],
+        volume: VolumeId,
+    ) -> BTreeSet<(ProcessId, VolumeId)> {
+        let table = self.lock();
+        let users = writers.iter().filter_map(|it| table.users.get_key_value(it));
+        let all =
+            users.flat_map(|(&process, user)| user.written.iter().map(move |&it| (process, it)));
+        all.filter(|it| it.1 != volume).collect()
     }
 
     /// Forgets a change that has been made, or never will be.
@@ -173,23 +203,19 @@ impl PendingChanges {
         self.lock().changes.get(&number).is_some_and(|it| it.is_void)
     }
 
-    pub fn knows_ancestors(&self, process: ProcessId) -> bool {
-        self.lock().users.get(&process).is_some_and(|it| it.ancestors.is_some())
-    }
-
     /// Whether a process is known to have started one that uses the library.
     pub fn has_descendants(&self, process: ProcessId) -> bool {
-        self.lock().descendants.contains_key(&process.pid)
+        self.lock().descendants.contains_key(&process)
     }
 
-    pub fn note_ancestors(&self, process: ProcessId, pids: Arc<[u32]>) {
+    pub(super) fn note_ancestors(&self, process: ProcessId, all: Arc<[ProcessId]>) {
         let table = &mut *self.lock();
         for change in table.changes.values_mut().filter(|it| it.process == process) {
-            change.ancestors.get_or_insert_with(|| Arc::clone(&pids));
+            change.ancestors.get_or_insert_with(|| Arc::clone(&all));
         }
         if let Some(user) = table.users.get_mut(&process).filter(|it| it.ancestors.is_none()) {
-            for &pid in user.ancestors.insert(pids).iter() {
-                *table.descendants.entry(pid).or_default() += 1;
+            for &ancestor in user.ancestors.insert(all).iter() {
+                *table.descendants.entry(ancestor).or_default() += 1;
             }
         }
     }
@@ -202,7 +228,7 @@ impl PendingChanges {
     pub fn has_lost_caller(&self, number: ChangeNumber, observer: Option<ProcessId>) -> bool {
         let ask = |it: &PendingChange| {
             let may_have_started =
-                |by: ProcessId| it.ancestors.as_ref().is_none_or(|pids| pids.contains(&by.pid));
+                |by: ProcessId| it.ancestors.as_ref().is_none_or(|all| all.contains(&by));
             Some((it.probe.clone()?, observer.is_some_and(may_have_started)))
         };
         let found = self.lock().changes.get(&number).and_then(ask);
@@ -220,10 +246,9 @@ impl PendingChanges {
     pub fn look_for_exits(&self, file: FileId, holders: Option<&[ProcessId]>, since: ChangeNumber) {
         let mut table = self.lock();
         for holder in holders.into_iter().flatten() {
-            if table.descendants.contains_key(&holder.pid) {
+            if table.descendants.contains_key(holder) {
                 for user in table.users.values_mut() {
-                    let descends =
-                        user.ancestors.as_ref().is_some_and(|it| it.contains(&holder.pid));
+                    let descends = user.ancestors.as_ref().is_some_and(|it| it.contains(holder));
                     user.releases += u64::from(descends);
                 }
             }
@@ -240,16 +265,17 @@ impl PendingChanges {
         }
     }
 
-    pub fn add_log(&self, process: ProcessId, shard: ShardId, probe: Arc<dyn ProcessProbe>) {
-        let (shards, guarded, ancestors, connected, releases, outlived) = Default::default();
-        let new = LibraryUser { shards, guarded, probe, ancestors, connected, releases, outlived };
-        self.lock().users.entry(process).or_insert(new).shards |= 1 << shard.index();
-    }
-
-    pub fn note_channel(&self, process: ProcessId) {
+    pub(super) fn add_channel(
+        &self,
+        process: ProcessId,
+        shard: ShardId,
+        probe: Arc<dyn ProcessProbe>,
+    ) {
         let table = &mut *self.lock();
         table.next.0 += 1;
-        table.users.entry(process).and_modify(|it| it.connected = table.next);
+        let user = table.users.entry(process).or_default();
+        user.probe.get_or_insert(probe);
+        (user.shards, user.connected) = (user.shards | 1 << shard.index(), table.next);
     }
 
     /// Whether a process has got a channel since [`Self::next`] gave this number.
@@ -258,18 +284,18 @@ impl PendingChanges {
     }
 
     /// Notes that a shard has handled a process's exit, and so will take no more changes from it.
-    pub fn remove_log(&self, process: ProcessId, shard: ShardId) {
+    pub(super) fn remove_log(&self, process: ProcessId, shard: ShardId) {
         let mut table = self.lock();
         let Some(user) = table.users.get_mut(&process) else { return };
         user.shards &= !(1 << shard.index());
         if user.shards == 0
             && let Some(ancestors) = table.users.remove(&process).and_then(|it| it.ancestors)
         {
-            ancestors.iter().for_each(|pid| count_down(&mut table.descendants, pid));
+            ancestors.iter().for_each(|it| count_down(&mut table.descendants, it));
         }
     }
 
-    pub fn note_exit_guard(&self, process: ProcessId, shard: ShardId, is_open: bool) {
+    pub(super) fn note_exit_guard(&self, process: ProcessId, shard: ShardId, is_open: bool) {
         if let Some(user) = self.lock().users.get_mut(&process) {
             user.guarded &= !(1 << shard.index());
             user.guarded |= u32::from(is_open) << shard.index();

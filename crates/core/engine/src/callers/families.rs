@@ -1,0 +1,353 @@
+//! Whose each lock is.
+//!
+//! A lock's *heads* are its taker, and whoever is found to have its open file. Its *family* is the heads, and the
+//! processes that were born of a head while that had the lock. A node that is cut off cannot tell whether such
+//! a process is doing the holder's work, so it takes it that it is.
+//!
+//! A head's part ends when it unlocks, closes the file or exits. Nobody born after that is a member, so one lost lock
+//! cannot fence a service for ever. Nor are the children that a head starts once it has been told of the loss.
+//! A lost lock's family is kept until it can gain no member, and a [search](super::inspections) has fenced them all.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use emberfs_types::{FileId, Handle, Instant, ProcessId, VolumeId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::inspections::BIRTH_TICK;
+use super::{Callers, Host, Serial, Table};
+
+/// A lock that is still held keeps this many heads that have exited.
+const EXITED_HEADS_MAX: usize = 16;
+
+/// A lock that may be its open file's, and so be shared by every process that has that file.
+#[derive(Clone, Copy, Debug)]
+pub struct SharedLock {
+    /// The open file.
+    pub handle: Handle,
+    /// What it is open on.
+    pub file: FileId,
+    /// The process that took the lock. An inspection leaves it out if it may have closed this open file, since
+    /// its descriptors for the file could then be of a later one.
+    pub taker: Option<ProcessId>,
+    /// The owner of an `fcntl` lock. Unless that is the open file itself, nobody shares the lock.
+    pub owner: Option<u64>,
+}
+
+/// When a lock was taken, and by which user if that is known.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Taken {
+    pub at: Instant,
+    pub user: Option<u32>,
+}
+
+pub(super) struct Family {
+    /// For a lock file, its directory.
+    pub file: FileId,
+    pub taken: Taken,
+    pub taker: Option<ProcessId>,
+    pub heads: SmallVec<[Head; 1]>,
+    pub shared: Option<SharedLock>,
+    /// A head has closed the open file, and no search has since found who has it. It may be in a socket.
+    pub is_at_large: bool,
+    /// When the lock was lost.
+    pub lost: Option<Serial>,
+    /// When anybody last closed a descriptor for its open file, which may show that it has been handed on.
+    pub closed: Serial,
+    /// The node would not see its heads give it up, as with a lock file that has gone. So telling them ends their parts.
+    ends_unseen: bool,
+    /// It has been lost, or has lost a head, since the last search began.
+    pub needs_search: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Head {
+    pub process: ProcessId,
+    /// Those born of it later are no members.
+    pub until: Instant,
+    /// That stays so even if it turns out to have another descriptor for the open file.
+    is_done: bool,
+    /// The children that it starts after this are no members, and nor are their descendants.
+    pub told: Instant,
+    /// When it last closed or unlocked the file. Its earlier calls still rely on the lock.
+    left: Serial,
+}
+
+impl Family {
+    pub fn head(&self, process: ProcessId) -> Option<&Head> {
+        self.heads.iter().find(|it| it.process == process)
+    }
+
+    /// The latest [birth](super::Sighting::born) that counts as before the end of a head's part. A process that is
+    /// born in the same tick as that end is a member, unless the head lives and has let go of the lock itself.
+    pub fn last_birth(&self, head: &Head, has_exited: bool) -> Instant {
+        let lives_on = self.shared.is_some() && !head.is_done;
+        if head.until < Instant::NEVER && (has_exited || lives_on) {
+            head.until + BIRTH_TICK
+        } else {
+            head.until
+        }
+    }
+
+    /// Whether an inspection of a process could show nothing new.
+    pub fn knows(&self, process: ProcessId) -> bool {
+        self.head(process).is_some_and(|it| it.until == Instant::NEVER || it.is_done)
+    }
+
+    /// Whether a head counted as having the lock when its call `arrived`. A taker always does.
+    pub fn is_held_by(&self, process: ProcessId, arrived: Serial) -> bool {
+        self.taker == Some(process)
+            || self.head(process).is_some_and(|it| it.until == Instant::NEVER || arrived < it.left)
+    }
+
+    /// Whether it can gain no more members.
+    pub fn is_over(&self) -> bool {
+        self.shared.is_none() && self.heads.iter().all(|it| it.until < Instant::NEVER)
+    }
+
+    fn end_part(&mut self, process: ProcessId, is_done: bool, now: Instant) {
+        if let Some(head) = self.heads.iter_mut().find(|it| it.process == process) {
+            self.needs_search |= head.until == Instant::NEVER;
+            (head.until, head.is_done) = (head.until.min(now), head.is_done || is_done);
+        }
+    }
+}
+
+/// The families of a volume's [shared locks](SharedLock).
+#[derive(Default)]
+pub(super) struct SharedLocks {
+    pub ids: BTreeSet<Serial>,
+    pub lost: usize,
+    /// How many inspections calls to other volumes have waited for.
+    pub inspections: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Families {
+    pub by_id: BTreeMap<Serial, Family>,
+    pub shared: BTreeMap<VolumeId, SharedLocks>,
+    /// Those that only [outlast an exit](Callers::keep_after_exit).
+    kept: Vec<(ProcessId, Serial)>,
+}
+
+impl Families {
+    pub fn get_mut(&mut self, id: Serial) -> &mut Family {
+        self.by_id.get_mut(&id).expect("a family outlasts the uses of its id")
+    }
+
+    pub fn set_shared(&mut self, id: Serial, lock: Option<SharedLock>) {
+        let family = self.get_mut(id);
+        let (volume, lost) = (family.file.volume, usize::from(family.lost.is_some()));
+        if std::mem::replace(&mut family.shared, lock).is_some() == lock.is_some() {
+            return;
+        }
+        family.needs_search = true;
+        let all = self.shared.entry(volume).or_default();
+        if all.ids.remove(&id) {
+            all.lost -= lost;
+        } else {
+            all.ids.insert(id);
+            all.lost += lost;
+        }
+        if all.ids.is_empty() {
+            self.shared.remove(&volume);
+        }
+    }
+}
+
+impl Table {
+    fn begin_family(&mut self, file: FileId, origin: Taken) -> Serial {
+        let id = self.take_serial();
+        let (taker, heads, shared, is_at_large, lost, closed, ends_unseen, needs_search) =
+            Default::default();
+        let family = Family {
+            file,
+            taken: origin,
+            taker,
+            heads,
+            shared,
+            is_at_large,
+            lost,
+            closed,
+            ends_unseen,
+            needs_search,
+        };
+        self.families.by_id.insert(id, family);
+        id
+    }
+
+    /// Takes a process that has the lock. Its exit must be reported.
+    pub(super) fn add_head(&mut self, id: Serial, process: ProcessId, host: &dyn Host) {
+        let (record, family) = (self.processes.watch(process, host), self.families.get_mut(id));
+        match family.heads.iter_mut().find(|it| it.process == process) {
+            Some(head) if head.is_done => {}
+            Some(head) => head.until = Instant::NEVER,
+            None => {
+                let is_done = record.loss.was_told_of(id);
+                let until = if is_done { Instant::default() } else { Instant::NEVER };
+                let (told, left) = (until, Serial::default());
+                family.heads.push(Head { process, until, is_done, told, left });
+                record.leads.push(id);
+                self.processes.mark(process, host);
+            }
+        }
+    }
+
+    pub(super) fn remove_head(&mut self, id: Serial, process: ProcessId) {
+        self.families.get_mut(id).heads.retain(|it| it.process != process);
+        let record = self.processes.get_mut(process).expect("a head has a record");
+        record.leads.retain(|it| *it != id);
+        self.processes.release(process);
+    }
+
+    pub(super) fn end_family(&mut self, id: Serial) {
+        self.families.set_shared(id, None);
+        for head in self.families.get_mut(id).heads.clone() {
+            self.remove_head(id, head.process);
+        }
+        self.families.by_id.remove(&id);
+    }
+
+    /// The families of which a process is a head.
+    pub(super) fn led_by(&self, process: ProcessId) -> impl Iterator<Item = (Serial, &Family)> {
+        let leads = self.processes.get(process).into_iter().flat_map(|it| &it.leads);
+        leads.map(|id| (*id, &self.families.by_id[id]))
+    }
+
+    /// Notes that a head has been told of the loss of its locks.
+    pub(super) fn note_head_told(&mut self, process: ProcessId, now: Instant) {
+        let lost = self.led_by(process).filter(|it| it.1.lost.is_some()).map(|it| it.0);
+        for id in lost.collect::<Vec<_>>() {
+            let family = self.families.get_mut(id);
+            for head in family.heads.iter_mut().filter(|it| it.process == process) {
+                head.told = head.told.min(now);
+            }
+            if family.ends_unseen {
+                family.end_part(process, true, now);
+            }
+        }
+    }
+
+    pub(super) fn forget_head(&mut self, process: ProcessId, now: Instant) {
+        let kept = self.families.kept.extract_if(.., |it| it.0 == process);
+        for (_, id) in kept.collect::<Vec<_>>() {
+            self.end_family(id);
+        }
+        for id in self.led_by(process).map(|it| it.0).collect::<Vec<_>>() {
+            let family = self.families.get_mut(id);
+            family.end_part(process, true, now);
+            let has_exited = |it: &&Head| !self.processes.is_watched(it.process);
+            let exited: Vec<_> =
+                family.heads.iter().filter(has_exited).map(|it| it.process).collect();
+            if family.lost.is_none() && exited.len() >= EXITED_HEADS_MAX {
+                self.remove_head(id, exited[0]);
+            }
+        }
+    }
+
+    /// Those who have exited with a lock in a volume, and may still have calls in another shard.
+    pub(super) fn exited_holders(&self, volume: VolumeId) -> Vec<ProcessId> {
+        let is_here = |it: &&(_, Serial)| self.families.by_id[&it.1].file.volume == volume;
+        self.families.kept.iter().filter(is_here).map(|it| it.0).collect()
+    }
+}
+
+impl Callers {
+    /// Notes that a process has taken a lock, or more of the one whose family is `earlier`. Returns the family.
+    pub fn hold(
+        &self,
+        earlier: Option<Serial>,
+        (file, origin): (FileId, Taken),
+        taker: Option<ProcessId>,
+        shared: Option<SharedLock>,
+    ) -> Serial {
+        let mut table = self.write();
+        let id = earlier.unwrap_or_else(|| table.begin_family(file, origin));
+        table.families.set_shared(id, shared);
+        let family = table.families.get_mut(id);
+        family.taker = taker;
+        family.heads.iter_mut().for_each(|it| it.is_done &= Some(it.process) != taker);
+        taker.inspect(|&it| table.add_head(id, it, self.host()));
+        id
+    }
+
+    /// Marks the opener of a locked file, which is probably a head that has yet to be found.
+    pub fn mark(&self, opener: ProcessId) {
+        self.write().processes.mark(opener, self.host());
+    }
+
+    /// Forgets a lock that has been released.
+    pub fn release(&self, id: Serial) {
+        self.write().end_family(id);
+    }
+
+    /// Learns that a lock is its process's own.
+    pub fn unshare(&self, id: Serial) {
+        self.write().families.set_shared(id, None);
+    }
+
+    /// Goes on counting an exiting process as a lock's holder, until every shard has taken its last calls.
+    pub fn keep_after_exit(&self, process: ProcessId, file: FileId) {
+        let mut table = self.write();
+        let id = table.begin_family(file, Taken { at: Instant::NEVER, user: None });
+        table.add_head(id, process, self.host());
+        table.families.kept.push((process, id));
+    }
+
+    /// Notes that a process has closed a descriptor for a lock's open file, or `has_unlocked` it.
+    pub fn note_leaving(&self, id: Serial, process: ProcessId, has_unlocked: bool, now: Instant) {
+        let mut table = self.write();
+        let (serial, family) = (table.take_serial(), table.families.get_mut(id));
+        family.end_part(process, has_unlocked, now);
+        family.closed = serial;
+        if let Some(head) = family.heads.iter_mut().find(|it| it.process == process) {
+            head.left = serial;
+            family.is_at_large |= !has_unlocked;
+        }
+    }
+
+    /// Notes that a head had closed a lock's open file under an earlier daemon.
+    pub fn note_at_large(&self, id: Serial) {
+        self.write().families.get_mut(id).is_at_large = true;
+    }
+
+    /// Notes that a lock is lost. Gives the live heads that still had it, which count as fenced for that.
+    pub fn lose_lock(&self, id: Serial, ends_unseen: bool) -> Vec<ProcessId> {
+        let table = &mut *self.write();
+        let lost = Some(table.take_serial());
+        let family = table.families.get_mut(id);
+        (family.lost, family.ends_unseen, family.needs_search) = (lost, ends_unseen, true);
+        let all = family.heads.iter().map(|it| it.process);
+        let (mut heads, exited): (Vec<_>, Vec<_>) =
+            all.partition(|&it| table.processes.is_watched(it));
+        heads.retain(|&it| family.is_held_by(it, Serial::LATEST));
+        if let Some(lock) = family.shared {
+            table.families.shared.entry(lock.file.volume).or_default().lost += 1;
+        }
+        for &head in &heads {
+            table.note_fenced(head, id);
+        }
+        for head in exited {
+            table.add_exited_loser(head, self.newest());
+        }
+        heads
+    }
+
+    /// Notes that nobody has the open file of a lost lock any more.
+    pub fn note_last_close(&self, id: Serial, now: Instant) {
+        let mut table = self.write();
+        table.families.set_shared(id, None);
+        let family = table.families.get_mut(id);
+        family.heads.iter_mut().for_each(|it| it.until = it.until.min(now));
+        family.needs_search = true;
+    }
+
+    /// Whether a process holds or shares a lock in any volume but `except`.
+    pub fn holds_any(&self, process: ProcessId, except: Option<VolumeId>) -> bool {
+        self.read().led_by(process).any(|(_, it)| {
+            it.lost.is_none()
+                && it.is_held_by(process, Serial::LATEST)
+                && Some(it.file.volume) != except
+        })
+    }
+}

@@ -1,0 +1,422 @@
+//! A lock belongs to its holder, and to those born of it while it was held.
+
+use std::time::Duration;
+
+use emberfs_types::{Errno, FileId, Lock, LockMode, LockOwner, Op, PageCacheRole, Reply, Version};
+
+use crate::exits::run_both;
+use crate::rig::{B, D, Open, Rig, create, write};
+
+const SECOND: Duration = Duration::from_secs(1);
+const READ: Op = Op::Read { offset: 0, len: 100 };
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Fcntl,
+    Flock,
+    LockFile,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Cut,
+    Crash,
+    /// A crash after a reload that has kept the lock.
+    LaterCrash,
+}
+
+fn set(owner: LockOwner, mode: LockMode) -> Op {
+    Op::Lock { lock: Lock { owner, mode, start: 0, end: Lock::END, pid: 0 }, wait: false }
+}
+
+fn take(rig: &mut Rig, holder: Open, kind: Kind) {
+    let top = Open { file: FileId::ROOT, handle: rig.new_handle(), ..holder };
+    let answer = match kind {
+        Kind::Fcntl => rig.call(holder, set(LockOwner::Range(1), LockMode::Exclusive)),
+        Kind::Flock => rig.call(holder, set(LockOwner::Flock(holder.handle), LockMode::Exclusive)),
+        Kind::LockFile => rig.call(top, create("dovecot-uidlist.lock")),
+    };
+    answer.unwrap();
+}
+
+fn close(rig: &mut Rig, by: Open) {
+    let closing = set(LockOwner::Range(by.pid.into()), LockMode::Unlocked);
+    rig.call_as(PageCacheRole::Uncached, by, closing).unwrap();
+}
+
+fn lose_locks(rig: &mut Rig, fault: Fault) {
+    match fault {
+        Fault::Cut => {
+            rig.isolate(&[D]);
+            rig.run(8 * SECOND);
+            rig.heal();
+        }
+        Fault::Crash => rig.crash(D),
+        Fault::LaterCrash => {
+            rig.reload(D);
+            rig.run(SECOND);
+            rig.crash(D);
+        }
+    }
+    rig.run(3 * SECOND);
+}
+
+/// Whether a process's next change fails. It makes a file of its own.
+fn is_fenced(rig: &mut Rig, process: Open) -> bool {
+    let top = Open { file: FileId::ROOT, handle: rig.new_handle(), ..process };
+    let answer = rig.call(top, create(&top.handle.0.to_string()));
+    assert!(matches!(answer, Ok(_) | Err(Errno::EIO)), "{answer:?}");
+    answer.is_err()
+}
+
+/// Runs a test for each kind of lock and each way to lose it. It gets a process that has yet to take the lock.
+fn check(test: impl Fn(&mut Rig, Open, Kind, Fault)) {
+    for kind in [Kind::Fcntl, Kind::Flock, Kind::LockFile] {
+        for fault in [Fault::Cut, Fault::Crash, Fault::LaterCrash] {
+            println!("{kind:?}, {fault:?}");
+            let mut rig = Rig::new();
+            let holder = rig.create(D);
+            test(&mut rig, holder, kind, fault);
+        }
+    }
+}
+
+/// `TL3f`.
+#[test]
+fn those_born_while_a_lock_was_held_are_fenced_once_and_nobody_else_is() {
+    check(|rig, holder, kind, fault| {
+        let older = rig.fork(holder);
+        take(rig, holder, kind);
+        let (child, olders_child) = (rig.fork(holder), rig.fork(older));
+        let grandchild = rig.fork(child);
+        lose_locks(rig, fault);
+        let later = [rig.fork(holder), rig.fork(child)];
+        for member in [child, grandchild].into_iter().chain(later) {
+            assert_eq!([is_fenced(rig, member), is_fenced(rig, member)], [true, false]);
+        }
+        for stranger in [older, olders_child, Open { pid: 1000, ..holder }] {
+            assert!(!is_fenced(rig, stranger));
+        }
+    });
+}
+
+#[test]
+fn a_service_that_was_started_under_an_earlier_lock_is_not_fenced_for_a_later_one() {
+    check(|rig, agent, kind, fault| {
+        take(rig, agent, Kind::Fcntl);
+        let master = rig.fork(agent);
+        rig.call(agent, set(LockOwner::Range(1), LockMode::Unlocked)).unwrap();
+        take(rig, agent, kind);
+        lose_locks(rig, fault);
+        let worker = rig.fork(master);
+        assert!(!is_fenced(rig, worker) && !is_fenced(rig, master));
+    });
+}
+
+#[test]
+fn a_service_is_no_member_although_the_script_that_started_it_has_ended_undated() {
+    for searches in [false, true] {
+        let rig = &mut Rig::new();
+        let agent = rig.create(D);
+        let script = rig.fork(agent);
+        let master = rig.fork(script);
+        rig.use_library(master);
+        rig.kernel.vanished.lock().unwrap().push(script.pid);
+        take(rig, agent, Kind::Fcntl);
+        let worker = rig.fork(master);
+        rig.searches = searches;
+        lose_locks(rig, Fault::Cut);
+        assert!(!is_fenced(rig, worker) && !is_fenced(rig, master));
+    }
+}
+
+#[test]
+fn a_family_gains_no_member_once_its_head_has_closed_the_file_or_exited() {
+    for exits in [false, true] {
+        check(|rig, agent, kind, fault| {
+            take(rig, agent, kind);
+            let master = rig.fork(agent);
+            lose_locks(rig, fault);
+            let early = rig.fork(master);
+            if exits {
+                rig.exit(agent);
+                rig.run(SECOND / 50);
+            } else {
+                assert!(is_fenced(rig, agent));
+                let (job, step) = (rig.fork(agent), rig.fork(master));
+                assert!(!is_fenced(rig, job), "its parent knew of the loss");
+                assert_eq!(
+                    is_fenced(rig, step),
+                    kind != Kind::LockFile,
+                    "a script goes on unawares"
+                );
+                rig.call(agent, Op::Release).unwrap();
+            }
+            for reloads in [false, true] {
+                let worker = rig.fork(master);
+                assert!(!is_fenced(rig, worker), "reloads: {reloads}");
+                rig.run(3 * SECOND);
+                rig.reload(D);
+            }
+            assert!(is_fenced(rig, early), "its fence has ended with the family");
+        });
+    }
+}
+
+#[test]
+fn a_family_gains_no_member_once_its_head_has_unlocked_even_before_the_loss_is_known() {
+    for is_known in [false, true] {
+        let rig = &mut Rig::new();
+        let agent = rig.create(D);
+        take(rig, agent, Kind::Fcntl);
+        rig.isolate(&[D]);
+        is_known.then(|| lose_locks(rig, Fault::Cut));
+        rig.begin(agent, set(LockOwner::Range(1), LockMode::Unlocked));
+        let service = rig.fork(agent);
+        lose_locks(rig, Fault::Cut);
+        assert!(!is_fenced(rig, service));
+    }
+}
+
+#[test]
+fn a_lost_lock_gains_members_under_the_next_daemon_too() {
+    check(|rig, holder, kind, fault| {
+        take(rig, holder, kind);
+        lose_locks(rig, fault);
+        rig.reload(D);
+        let child = rig.fork(holder);
+        assert!(is_fenced(rig, child));
+    });
+}
+
+/// Version 4 has no entry that says when a lock was taken, or that a process's own lock is lost.
+#[test]
+fn at_version_4_a_search_leaves_each_member_a_fence_for_the_next_daemon() {
+    check(|rig, holder, kind, fault| {
+        rig.set_version(Version::V4);
+        take(rig, holder, kind);
+        let child = rig.fork(holder);
+        lose_locks(rig, fault);
+        rig.exit(holder);
+        rig.kernel.set_parent(child.pid, Some(0));
+        rig.reload(D);
+        assert!(is_fenced(rig, child));
+    });
+}
+
+#[test]
+fn a_members_change_to_another_volume_does_not_outlast_the_lock_and_an_older_childs_does() {
+    for is_member in [true, false] {
+        let mut locks = Rig::new();
+        let mut data = locks.second_shard();
+        let (holder, file) = (locks.create(D), data.create(D));
+        let older = locks.fork(holder);
+        take(&mut locks, holder, Kind::Fcntl);
+        let pid = if is_member { locks.fork(holder).pid } else { older.pid };
+        let writer = Open { pid, handle: data.new_handle(), ..file };
+        data.call(writer, Op::Open { access: 6 }).unwrap();
+        data.lose(|_, _, message| message.contains("late"));
+        let change = data.begin(writer, write("late"));
+        run_both(&mut locks, &mut data, SECOND / 10);
+        locks.isolate(&[D]);
+        let rival = locks.open(B, holder.file);
+        let Op::Lock { lock, .. } = set(LockOwner::Range(2), LockMode::Exclusive) else { panic!() };
+        let wait = locks.begin(rival, Op::Lock { lock, wait: true });
+        while locks.answer(wait).is_none() {
+            run_both(&mut locks, &mut data, SECOND / 100);
+        }
+        data.heal();
+        assert_eq!(data.finish(change).is_err(), is_member);
+        let reader = data.open(B, file.file);
+        let expected = if is_member { "" } else { "late" };
+        assert_eq!(data.call(reader, READ), Ok(Reply::Data(expected.into())));
+    }
+}
+
+/// The holder dies of a timeout, and its orphans have no mark. Its node hears of the loss only later.
+#[test]
+fn a_family_outlasts_a_holder_that_exits_while_its_lock_is_in_doubt() {
+    for kind in [Kind::Fcntl, Kind::Flock, Kind::LockFile] {
+        for is_late_fork in [false, true] {
+            let rig = &mut Rig::new();
+            let (holder, log) = (rig.create(D), rig.create(D));
+            let log = Open { pid: holder.pid, handle: rig.new_handle(), ..log };
+            rig.call(log, Op::Open { access: 6 }).unwrap();
+            take(rig, holder, kind);
+            let early = rig.fork(log);
+            rig.isolate(&[D]);
+            rig.run(5 * SECOND);
+            let child = if is_late_fork { rig.fork(log) } else { early };
+            rig.begin(Open { pid: 0, ..holder }, Op::Release);
+            rig.exit(holder);
+            rig.kernel.set_parent(child.pid, Some(0));
+            lose_locks(rig, Fault::Cut);
+            assert!(is_late_fork || is_fenced(rig, child), "{kind:?}");
+            assert_eq!(rig.call(child, write("stale")), Err(Errno::EIO), "{kind:?}");
+        }
+    }
+}
+
+#[test]
+fn a_takers_child_stays_a_member_while_the_lock_lives_on_in_another_process() {
+    for exits in [false, true] {
+        let rig = &mut Rig::new();
+        let taker = rig.create(D);
+        take(rig, taker, Kind::Flock);
+        let child = rig.fork(taker);
+        // The kernel gives the end of the tick in which it was born.
+        rig.kernel.births.lock().unwrap().insert(child.pid, rig.now() + SECOND / 200);
+        close(rig, taker);
+        exits.then(|| rig.exit(taker));
+        lose_locks(rig, Fault::Cut);
+        assert!(is_fenced(rig, child));
+    }
+}
+
+#[test]
+fn the_child_of_a_process_that_is_sent_a_flock_after_its_loss_is_fenced() {
+    for uid in [0, 1] {
+        let rig = &mut Rig::new();
+        let (dispatcher, worker) = (rig.create(D), rig.create(D));
+        take(rig, dispatcher, Kind::Flock);
+        lose_locks(rig, Fault::Cut);
+        rig.uid = uid;
+        assert!(!is_fenced(rig, worker));
+        rig.inherited.push((worker.pid, dispatcher.handle));
+        let job = rig.fork(worker);
+        // The lock's own user needs no such hint.
+        (uid != 0).then(|| close(rig, Open { pid: job.pid, ..dispatcher }));
+        assert!(is_fenced(rig, job));
+    }
+}
+
+/// `YL1`.
+#[test]
+fn a_script_that_exits_before_any_search_takes_its_descriptors_with_it() {
+    let rig = &mut Rig::new();
+    let (shell, log) = (rig.create(D), rig.create(D));
+    let log = Open { pid: shell.pid, handle: rig.new_handle(), ..log };
+    rig.call(log, Op::Open { access: 6 }).unwrap();
+    let flock = rig.fork(shell);
+    take(rig, flock, Kind::Flock);
+    close(rig, flock);
+    rig.exit(flock);
+    let cat = rig.fork(log);
+    rig.searches = false;
+    lose_locks(rig, Fault::Cut);
+    close(rig, shell);
+    rig.call(Open { pid: 0, ..shell }, Op::Release).unwrap();
+    rig.exit(shell);
+    rig.kernel.set_parent(cat.pid, Some(0));
+    assert_eq!(rig.call(cat, write("stale")), Err(Errno::EIO));
+}
+
+#[test]
+fn a_process_that_was_sent_a_flock_and_exits_once_that_is_in_doubt_takes_its_descriptors_with_it() {
+    for is_loss_known in [false, true] {
+        let rig = &mut Rig::new();
+        let (dispatcher, worker) = (rig.create(D), rig.create(D));
+        take(rig, dispatcher, Kind::Flock);
+        let cat = rig.fork(worker);
+        rig.searches = false;
+        rig.isolate(&[D]);
+        rig.run(5 * SECOND);
+        is_loss_known.then(|| lose_locks(rig, Fault::Cut));
+        rig.kernel.vanished.lock().unwrap().push(worker.pid);
+        close(rig, Open { pid: worker.pid, ..dispatcher });
+        rig.exit(worker);
+        rig.kernel.set_parent(cat.pid, Some(0));
+        lose_locks(rig, Fault::Cut);
+        assert_eq!(rig.call(cat, write("stale")), Err(Errno::EIO));
+    }
+}
+
+/// `ZF2`.
+#[test]
+fn the_child_of_a_process_that_is_sent_a_flock_waits_while_that_is_in_doubt() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let (dispatcher, worker) = (locks.create(D), data.create(D));
+    take(&mut locks, dispatcher, Kind::Flock);
+    data.call(worker, write("early")).unwrap();
+    data.inherited.push((worker.pid, dispatcher.handle));
+    locks.isolate(&[D]);
+    run_both(&mut locks, &mut data, 4 * SECOND);
+    let job = Open { handle: data.new_handle(), ..data.fork(worker) };
+    assert_eq!(data.call(job, Op::Open { access: 6 }), Err(Errno::EIO));
+    assert_eq!(data.call(Open { pid: job.pid, ..worker }, write("stale")), Err(Errno::EIO));
+    let stranger = data.create(D);
+    data.call(stranger, write("sound")).unwrap();
+}
+
+/// `TL3i`.
+#[test]
+#[should_panic(expected = "the child has escaped its family")]
+fn known_bug_a_sharer_that_left_a_flock_before_its_loss_keeps_its_children_in_the_family() {
+    let rig = &mut Rig::new();
+    let shell = rig.create(D);
+    let (flock, keeper) = (rig.fork(shell), rig.fork(shell));
+    take(rig, flock, Kind::Flock);
+    let child = rig.fork(shell);
+    rig.inherited = vec![(keeper.pid, shell.handle)];
+    close(rig, shell);
+    rig.exit(shell);
+    lose_locks(rig, Fault::Crash);
+    assert!(is_fenced(rig, child), "the child has escaped its family");
+}
+
+/// `NL2e`.
+#[test]
+fn a_read_fails_after_its_process_has_taken_a_lost_lock_out_of_a_socket() {
+    let rig = &mut Rig::new();
+    let (dispatcher, worker) = (rig.create(D), rig.create(D));
+    take(rig, dispatcher, Kind::Flock);
+    close(rig, dispatcher);
+    rig.exit(dispatcher);
+    lose_locks(rig, Fault::Cut);
+    assert!(!is_fenced(rig, worker));
+    rig.inherited.push((worker.pid, dispatcher.handle));
+    assert_eq!(rig.call(worker, READ), Err(Errno::EIO));
+}
+
+#[test]
+fn a_lost_lock_in_a_socket_slows_the_reads_of_no_other_user() {
+    let rig = &mut Rig::new();
+    let (dispatcher, reader) = (rig.create(D), rig.create(D));
+    take(rig, dispatcher, Kind::Flock);
+    close(rig, dispatcher);
+    rig.exit(dispatcher);
+    lose_locks(rig, Fault::Cut);
+    rig.uid = 1;
+    rig.call(reader, READ).unwrap();
+    rig.uninspectable.push(reader.pid);
+    rig.call(reader, READ).expect("it has been inspected again");
+}
+
+/// `E10a`.
+#[test]
+fn a_crowd_that_has_inherited_a_lost_lock_is_fenced_without_a_look_at_its_descriptors() {
+    let rig = &mut Rig::new();
+    let holder = rig.create(D);
+    take(rig, holder, Kind::Flock);
+    let crowd = [(); 3].map(|()| rig.fork(holder));
+    (rig.searches, rig.uninspectable) = (false, crowd.map(|it| it.pid).into());
+    lose_locks(rig, Fault::Cut);
+    let began = rig.now();
+    assert!(crowd.iter().all(|&it| is_fenced(rig, it) && !is_fenced(rig, it)));
+    assert!(rig.now() - began < SECOND);
+}
+
+/// A process can forge the mark by which its parent is found.
+#[test]
+fn a_process_that_claims_to_descend_from_its_child_is_served() {
+    let rig = &mut Rig::new();
+    let holder = rig.create(D);
+    take(rig, holder, Kind::Fcntl);
+    let [first, second] = [1000, 1001].map(|pid| Open { pid, ..holder });
+    rig.kernel.set_parent(first.pid, Some(second.pid));
+    rig.kernel.set_parent(second.pid, Some(first.pid));
+    assert!(!is_fenced(rig, first) && !is_fenced(rig, second));
+    rig.exit(first);
+    rig.exit(second);
+}
