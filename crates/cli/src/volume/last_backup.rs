@@ -56,7 +56,6 @@ fn has_unsaved_trash(cluster: &Cluster, volume: VolumeId) -> Result<bool> {
     match cluster.administer(FileId::root_of(volume), AdminOp::Trash(TrashOp::Report))? {
         Ok(Reply::Trash(Some(trash))) => Ok(trash.mark.is_some() && trash.saved_tail < trash.tail),
         Err(Errno::EIO) => bail!("cannot read its trash; try again"),
-        // There is no trash before version 3.
         _ => Ok(false),
     }
 }

@@ -75,8 +75,7 @@ impl Set {
         let cluster = Cluster::behind(path)?;
         let trash = match keep_deleted {
             Some(span) => undelete::ask(&cluster, root.volume, TrashOp::Retain(span.as_secs()))?,
-            // This fails before version 3.
-            None => undelete::ask(&cluster, root.volume, TrashOp::Report).unwrap_or_default(),
+            None => undelete::ask(&cluster, root.volume, TrashOp::Report)?,
         };
         let space = match cluster.administer(root, AdminOp::SetQuota { bytes, files })? {
             Ok(Reply::Space(space)) => space,

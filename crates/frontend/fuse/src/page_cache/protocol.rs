@@ -56,9 +56,9 @@ pub enum Command {
     },
     /// Retired.
     SetAppended(FileId, bool),
-    /// A daemon's second command. Only an invalidator of protocol version 2 needs it.
+    /// Retired.
     UseLookupDirectory,
-    /// A daemon's first command, likewise.
+    /// Retired.
     UseGate,
     /// A handle has begun to write or to execute a file, by the request with this id, or has been closed.
     SetUse(Handle, Option<(FileId, Use, u64)>),
