@@ -16,7 +16,7 @@ export PATH := $(CURDIR)/.tools/bin:$(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/b
 
 PROGRAMS := --locked -p emberfs -p emberfs-lab -p emberfs-preload
 ALL := --locked --workspace
-LINTED := $(ALL) --target-dir target/lint --config profile.dev.opt-level=0 --config 'env.ROCKSDB_LIB_DIR = "unused"'
+LINTED := $(ALL) --target-dir target/lint --config profile.dev.opt-level=0
 # Profile-guided optimization. scripts/train writes the profile.
 GUIDED := --config 'build.rustflags = ["-Cprofile-use=$(CURDIR)/packaging/emberfs.profdata", \
 	"-Cllvm-args=-disable-vp", "-Cllvm-args=-no-pgo-warn-mismatch"]'
@@ -81,8 +81,8 @@ lint: tools
 	scripts/lint-scripts
 	scripts/known-issues --check
 	cargo fmt --all --check
-	$(BEHIND) cargo clippy $(LINTED) --all-targets -- -D warnings
-	RUSTDOCFLAGS="-D warnings" $(BEHIND) cargo doc $(LINTED) --no-deps --document-private-items
+	ROCKSDB_LIB_DIR=unused $(BEHIND) cargo clippy $(LINTED) --all-targets -- -D warnings
+	ROCKSDB_LIB_DIR=unused RUSTDOCFLAGS="-D warnings" $(BEHIND) cargo doc $(LINTED) --no-deps --document-private-items
 
 deb: build
 	@packaging/build-deb target/release target/debian
