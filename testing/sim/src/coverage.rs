@@ -98,6 +98,16 @@ pub struct Coverage {
     pub thin_claims: u64,
     /// Thin copies that were made full ones where they were.
     pub fill_ins: u64,
+    /// Children of programs, in the scenarios that have programs.
+    pub forks: u64,
+    /// Descriptors that those have received over sockets.
+    pub passed_descriptors: u64,
+    /// Their locks that were seen to pass on before they were released.
+    pub lost_locks: u64,
+    /// Changes that those locks' families began after that, and that did not land.
+    pub stopped_changes: u64,
+    /// Calls that had to succeed after an outage of their node.
+    pub strangers_calls: u64,
 }
 
 impl Default for Coverage {
@@ -118,6 +128,11 @@ impl Default for Coverage {
             thin_seats: 0,
             thin_claims: 0,
             fill_ins: 0,
+            forks: 0,
+            passed_descriptors: 0,
+            lost_locks: 0,
+            stopped_changes: 0,
+            strangers_calls: 0,
         }
     }
 }
@@ -155,6 +170,11 @@ impl AddAssign for Coverage {
         self.thin_seats += other.thin_seats;
         self.thin_claims += other.thin_claims;
         self.fill_ins += other.fill_ins;
+        self.forks += other.forks;
+        self.passed_descriptors += other.passed_descriptors;
+        self.lost_locks += other.lost_locks;
+        self.stopped_changes += other.stopped_changes;
+        self.strangers_calls += other.strangers_calls;
     }
 }
 
@@ -163,6 +183,11 @@ impl fmt::Display for Coverage {
         for &path in Path::ALL {
             writeln!(f, "{:12} {}", self[path], path.meaning())?;
         }
+        writeln!(f, "{:12} forks", self.forks)?;
+        writeln!(f, "{:12} descriptors passed over sockets", self.passed_descriptors)?;
+        writeln!(f, "{:12} programs' locks lost", self.lost_locks)?;
+        writeln!(f, "{:12} changes by their families stopped", self.stopped_changes)?;
+        writeln!(f, "{:12} strangers' calls after an outage", self.strangers_calls)?;
         writeln!(f, "{:12} destroyed nodes given up by the operator", self.give_ups)?;
         writeln!(f, "{:12} thin copies seated", self.thin_seats)?;
         writeln!(f, "{:12} epochs claimed by thin copies", self.thin_claims)?;

@@ -15,6 +15,7 @@ use emberfs_types::{
 use crate::daemon::Engine;
 use crate::event_queue::Time;
 use crate::killings::Dying;
+use crate::programs::{SharedTable, is_program};
 use crate::world::{Event, World};
 use crate::{Failure, Path};
 
@@ -78,6 +79,7 @@ pub struct Kernel {
     pub through_library: BTreeSet<CallId>,
     /// The unanswered calls that are on whole paths.
     pub walks: BTreeMap<CallId, emberfs_walk::PathOp>,
+    pub table: SharedTable,
     pub dying: BTreeMap<ProcessId, Dying>,
     /// Until when no daemon was running, or it was frozen.
     pub stopped_until: Time,
@@ -249,7 +251,9 @@ impl World {
             let call = Request::Call(id, Box::new(call.clone())).to_string();
             self.failure.get_or_insert(Failure::Late { node, call, waited, at: now });
         }
-        if !self.processes.contains_key(&call.caller.process.pid) {
+        if is_program(call.caller.process) {
+            return self.answer_program(&call, answer);
+        } else if !self.processes.contains_key(&call.caller.process.pid) {
             return self.answer_the_dead(node, id, &call, &answer);
         }
         self.check_turns(node, id, &call, since, &answer);

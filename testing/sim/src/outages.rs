@@ -46,6 +46,8 @@ impl Disturbance {
 impl World {
     /// Records a fault that begins now.
     pub fn disturb(&mut self, reach: Reach, until: Time) {
+        let calm_since = self.disturbances.iter().map(|it| it.during.end).max().unwrap_or_default();
+        self.programs.oracle.all_was_well(calm_since..self.now());
         self.disturbances.push(Disturbance { reach, during: self.now()..until + RECOVERY });
     }
 
@@ -58,7 +60,7 @@ impl World {
         if self.map.placements.iter().all(is_staying) { Reach::Routine } else { Reach::Everybody }
     }
 
-    fn outages(&self) -> Vec<Outage> {
+    pub fn outages(&self) -> Vec<Outage> {
         let outage = |node: Option<NodeId>, during: &Range<Time>| Outage {
             node: node.map(|node| node.0),
             start: during.start.as_nanos() as u64,

@@ -57,6 +57,10 @@ pub enum Failure {
     Copies { volume: VolumeId, node: NodeId, how: String },
     #[error("a watcher has been misled: {0}")]
     Misled(String),
+    #[error("a change has landed after its lock had passed on: {0}")]
+    Unfenced(String),
+    #[error("a process that had nothing to lose gets an error: {0}")]
+    Stranger(String),
     #[error("an assertion failed: {0}")]
     Panic(String),
 }
@@ -83,6 +87,7 @@ impl World {
             return Err(Failure::Wrong(Box::new(report)));
         }
         self.failure.take().map_or(played, Err)?;
+        self.judge_programs()?;
         self.check_errors()
     }
 
@@ -90,6 +95,10 @@ impl World {
         let plan = self.setup.plan;
         self.set_state(|_| true, MemberState::Active);
         self.nodes().for_each(|node| self.start_daemon(node));
+        if self.setup.has_programs {
+            self.prepare_programs();
+            self.wait_until("the volumes are started", |world| world.programs.have_ended())?;
+        }
         self.spawn(NodeId(1), Duty::Demand, |_| Client::preparer(plan));
         self.wait_until("the files are made", |world| world.processes.is_empty())?;
         self.failure.take().map_or(Ok(()), Err)
@@ -98,6 +107,7 @@ impl World {
     fn suffer(&mut self, scenario: &Scenario) {
         self.is_hiring = true;
         self.tend_trash();
+        self.run_init();
         for life in self.nodes().filter_map(|node| self.life(node)).collect::<Vec<_>>() {
             self.start_watching(life);
         }
@@ -138,10 +148,13 @@ impl World {
             self.wait_until("the last move has ended", has_recovered)?;
         }
         self.run_until(self.now() + ENCORE);
+        self.let_programs_go_on();
         self.is_hiring = false;
         self.processes.values_mut().for_each(|process| process.client.finish());
         self.wait_until("every call is answered", |world| {
-            world.processes.is_empty() && world.machines.iter().all(|it| it.kernel.is_idle())
+            world.processes.is_empty()
+                && world.programs.have_ended()
+                && world.machines.iter().all(|it| it.kernel.is_idle())
         })
     }
 
@@ -190,6 +203,10 @@ impl World {
         if self.history.operations[before..].iter().any(|op| op.outcome.is_in_doubt()) {
             self.run_until(self.now() + AFTERMATH);
             self.read_back(Duty::Demand)?;
+        }
+        if self.setup.has_programs {
+            self.read_programs_logs();
+            self.wait_until("the logs are read back", |world| world.programs.have_ended())?;
         }
         if self.setup.has_watchers {
             // A node may not have reached the last primary yet.

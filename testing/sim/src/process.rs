@@ -144,6 +144,7 @@ impl World {
 
     /// Ends a machine's processes where they stand.
     pub fn kill_processes(&mut self, node: NodeId) {
+        self.kill_programs(node);
         let dead = self.processes.iter().filter(|(_, it)| it.node() == node);
         for writer in dead.map(|(&writer, _)| writer).collect::<Vec<_>>() {
             self.cut_short(writer);
@@ -252,7 +253,7 @@ impl World {
         None
     }
 
-    fn permit_for(&self, node: NodeId, call: &Call) -> Option<Arrival> {
+    pub fn permit_for(&self, node: NodeId, call: &Call) -> Option<Arrival> {
         let (machine, process) = (self.machine(node), call.caller.process);
         let shard = ShardId::of(call.file.volume);
         let notices = machine.kernel.notices.get(&shard)?;
