@@ -179,6 +179,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [A server with 5 and 50 million files](checks/large-server.md)
 - [A check of logged backups, purges, splices and the cleaner](checks/logged-backups-and-splices.md)
 - [What happens at each limit](checks/limits.md)
+- [Simulating a process's life](simulated-processes.md)
+- [An attack on locks' families](checks/lock-families.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [C1. While one server is dead, a restart of a second stops the volume](bugs/c1-restart-beside-dead-node.md)
 - [C2. A reload during a rebuild did not hand over](bugs/c2-reload-during-rebuild.md)
