@@ -454,6 +454,18 @@ static void seeker(void) {  // under the library: appends beside its machine's o
         commit(fd), close_file(fd);
     }
 }
+// Leaves an append to a child, which has closed the lock's descriptor and opens the file itself. They share one tape.
+static void delegate(const char *path, int lock) {
+    int status;
+    pid_t child = fork();
+    if (!child) {
+        int fd = (close(lock), open(full(path), O_WRONLY | O_APPEND));
+        if (fd < 0) exit(1);
+        usleep(pick(40000)), append(fd, path, -1, 1), commit(fd), exit(0);
+    }
+    if (child < 0 || waitpid(child, &status, 0) < 0 || status) exit(1);
+    changes++, pace();
+}
 static void straddler(void) {  // appends to a file under a lock that is in the next volume
     Path path, lock;
     char size[32];
@@ -464,8 +476,12 @@ static void straddler(void) {  // appends to a file under a lock that is in the 
         begin("farlock %s", lock), held = must(CALL(open, full(lock), O_RDWR));
         done(kind ? CALL(flock, held, LOCK_EX) : CALL(lockf, held, F_LOCK, 0));
         begin("fstat %s", path), must(CALL(fstat, fd, &st)), sprintf(size, "%ld", st.st_size), end(0, size);
-        usleep(pick(40000)), append(fd, path, -1, 1);
-        if (pick(2)) commit(fd); else pace();
+        if (setting("DELEGATES")) {
+            delegate(path, held);
+        } else {
+            usleep(pick(40000)), append(fd, path, -1, 1);
+            if (pick(2)) commit(fd); else pace();
+        }
         begin("farunlock %s", lock), done(kind ? CALL(flock, held, LOCK_UN) : CALL(lockf, held, F_ULOCK, 0)), close(held);
     }
 }
@@ -806,7 +822,9 @@ static void supervise(char **argv, const char *library) {
         for (int i = 0; i < n; i++) {
             if (slots[i].pid && waitpid(slots[i].pid, NULL, WNOHANG) > 0)
                 say("%ld %u\n", now(), slots[i].id), slots[i].pid = 0, slots[i].due = now() + 100000 + pick(200000);
-            if (slots[i].pid && !pick(20000)) kill(slots[i].pid, SIGKILL);
+            // The child of a holder that is killed goes on without the lock, on any file system.
+            int is_spared = roles[slots[i].role].run == straddler && setting("DELEGATES");
+            if (slots[i].pid && !pick(20000) && !is_spared) kill(slots[i].pid, SIGKILL);
             if (!slots[i].pid && now() > slots[i].due && now() < until && (slots[i].id = new_id(), !(slots[i].pid = fork()))) {
                 char job[64];
                 sprintf(job, "%d %d %u", slots[i].role, slots[i].volume, slots[i].id), setenv("RECORDER_JOB", job, 1);
