@@ -292,21 +292,22 @@ fn bad_bytes_close_that_connection_and_nothing_else() {
         hello.resize(81, 0);
         hello
     };
+    let runnable = emberfs_types::Version::OLDEST_RUNNABLE.0;
     let (mut one, mut two) = pair(false);
     assert_reaches(&mut one, &mut two);
     let mut good = TcpStream::connect(two.address()).unwrap();
-    good.write_all(&hello(2, 3, b"mail")).unwrap();
+    good.write_all(&hello(runnable, 3, b"mail")).unwrap();
     run(&mut one, &mut two, |_, two| {
         two.net.traffic().get(&NodeId(3)).is_some_and(|t| t.connected)
     });
     for bytes in [
         b"GET / HTTP/1.1\r\n\r\n".to_vec(),
         hello(99, 3, b"mail"),
-        hello(1, 3, b"mail"),
-        hello(2, 3, b"other"),
-        hello(2, 9, b"mail"),
-        [hello(2, 3, b"mail"), vec![0xff; 8]].concat(),
-        [hello(2, 3, b"mail"), vec![1, 0, 0, 0, 1, 2, 3, 4, 0]].concat(),
+        hello(runnable - 1, 3, b"mail"),
+        hello(runnable, 3, b"other"),
+        hello(runnable, 9, b"mail"),
+        [hello(runnable, 3, b"mail"), vec![0xff; 8]].concat(),
+        [hello(runnable, 3, b"mail"), vec![1, 0, 0, 0, 1, 2, 3, 4, 0]].concat(),
     ] {
         let mut socket = TcpStream::connect(two.address()).unwrap();
         socket.write_all(&bytes).unwrap();
