@@ -3,8 +3,9 @@
  *   arrivals first DIR COUNT WARM          COUNT processes deliver at the same moment; with WARM, after an earlier change
  *   arrivals spawn TOP VOLUMES RATE SECS   starts RATE programs a second, each of which delivers one message
  *   arrivals mail TOP VOLUMES RATE SECS    40 processes make RATE fsynced appends a second
- *   arrivals hold TOP VOLUMES COUNT        opens COUNT files of one byte, prints a line, and waits for the end of stdin
- *   arrivals idle TOP VOLUMES COUNT        the same for COUNT processes that hold three files and poll one every 5 s
+ *   arrivals fill TOP VOLUMES COUNT EACH   makes COUNT files of one byte, EACH to a directory
+ *   arrivals hold TOP VOLUMES COUNT EACH   a process opens each directory's, until the end of stdin
+ *   arrivals poll TOP VOLUMES COUNT EACH   the same, and each process polls one of them every 5 s
  *
  * `first`, `spawn` and `mail` print a line for each second: how many deliveries ended in it, how many failed,
  * and the longest in milliseconds. The last two count a delivery from when it was due.
@@ -27,7 +28,7 @@
 #define PATH(...) ({ static char path[4096]; snprintf(path, sizeof path, __VA_ARGS__); path; })
 #define MUST(call) do if ((call) < 0) { perror(#call); atomic_store(&shared->has_failed, 1); exit(1); } while (0)
 
-enum { SECONDS_MAX = 600, SPAWNERS = 2000, MAILERS = 40, FILES_EACH = 1000, STARTING_MAX = 8 };
+enum { SECONDS_MAX = 600, SPAWNERS = 2000, MAILERS = 40, STARTING_MAX = 8 };
 
 extern char **environ;
 static char data[4096];
@@ -148,22 +149,26 @@ static int pace(int work(const char *, long, long), long workers, const char *to
     }
 }
 
-static int hold(const char *top, long volumes, long files, long each, int polls) {
+enum use { FILL, HOLD, POLL };
+
+static int use_files(enum use use, const char *top, long volumes, long files, long each) {
     long number = fork_all((files + each - 1) / each);
     if (number < 0) {
         puts("started");
-        return getchar() != EOF;
+        return use != FILL && getchar() != EOF;
     }
     char dir[2048];
-    snprintf(dir, sizeof dir, "%s/v%ld/held-%ld", top, number % volumes, number);
-    MUST(mkdir(dir, 0755));
+    snprintf(dir, sizeof dir, "%s/v%ld/held-%ld-%ld", top, number % volumes, each, number);
+    if (use == FILL) MUST(mkdir(dir, 0755));
     for (long index = 0; index < each && number * each + index < files; index++) {
         int file;
-        MUST(file = open(PATH("%s/%ld", dir, index), O_RDWR | O_CREAT, 0644));
-        MUST(write(file, data, 1));
+        MUST(file = open(PATH("%s/%ld", dir, index), O_RDWR | (use == FILL ? O_CREAT : 0), 0644));
+        if (use == FILL) MUST(write(file, data, 1));
+        if (use == FILL) MUST(close(file));
     }
     shared->ready++;
-    for (usleep(number * 7919 % 5000 * 1000); polls; sleep(5)) {
+    if (use == FILL) return 0;
+    for (usleep(number * 7919 % 5000 * 1000); use == POLL; sleep(5)) {
         struct stat found;
         stat(PATH("%s/0", dir), &found);
     }
@@ -182,7 +187,8 @@ int main(int count, char **words) {
     if (!strcmp(verb, "first")) return first(path, numbers[0], numbers[1]);
     if (!strcmp(verb, "spawn")) return pace(spawn_one, SPAWNERS, path, numbers[0], numbers[1], numbers[2]);
     if (!strcmp(verb, "mail")) return pace(append_one, MAILERS, path, numbers[0], numbers[1], numbers[2]);
-    if (!strcmp(verb, "hold")) return hold(path, numbers[0], numbers[1], FILES_EACH, 0);
-    if (!strcmp(verb, "idle")) return hold(path, numbers[0], 3 * numbers[1], 3, 1);
+    if (!strcmp(verb, "fill")) return use_files(FILL, path, numbers[0], numbers[1], numbers[2]);
+    if (!strcmp(verb, "hold")) return use_files(HOLD, path, numbers[0], numbers[1], numbers[2]);
+    if (!strcmp(verb, "poll")) return use_files(POLL, path, numbers[0], numbers[1], numbers[2]);
     return 2;
 }

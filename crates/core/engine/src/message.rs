@@ -169,7 +169,7 @@ pub(crate) enum InSession {
         is_by_holder: bool,
         until: Deadline,
     },
-    /// Comes before each renewal, from a node that is not the primary's. Since version 2.
+    /// Comes before a renewal, from a node that is not the primary's. Since version 2.
     OpenFiles(OpenFiles),
     /// A call whose caller has a premise. `until` is no longer sent.
     CallOnPremise {
@@ -408,6 +408,8 @@ pub(crate) enum ToSession {
     DroppedBefore(RequestId),
     /// As `Ended`, from the primary that has ended the session. It had taken no call from this one on. Since version 4.
     EndedBefore(RequestId),
+    /// A reply waits for the invalidation of this file, whose callback was resumed. Since version 5.
+    Awaited(InodeId),
 }
 
 /// A `flock`, and the call that it keeps out.

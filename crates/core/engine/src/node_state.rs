@@ -13,6 +13,7 @@ use emberfs_types::{Instant, RecoveryTable};
 use crate::callers::{Callers, Host};
 use crate::fencing::{FreeSlots, KeptSession, newest_handle};
 use crate::primary::pacing::Pacer;
+use crate::refresh_window::RefreshCount;
 use crate::route::Probes;
 use crate::stalls::Stalls;
 
@@ -24,6 +25,7 @@ pub struct NodeState {
     pub(crate) callers: Callers,
     pub(crate) pacer: Pacer,
     pub(crate) probes: Probes,
+    pub(crate) refreshes: RefreshCount,
     pub(crate) stalls: Stalls,
     pub(crate) totals: Arc<NodeTotals>,
 }
@@ -45,6 +47,7 @@ impl NodeState {
             kept_sessions: Vec::new(),
             pacer: Pacer::default(),
             probes: Probes::default(),
+            refreshes: RefreshCount::default(),
             stalls: Stalls::default(),
             totals: Arc::default(),
         }

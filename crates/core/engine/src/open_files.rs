@@ -2,7 +2,7 @@
 //!
 //! An fsync covers every completed change to its file. If a change could return on one node
 //! and then be lost with the primary, nobody would be left to fail an fsync on another. So each route
-//! sends a Bloom filter of its open files with every renewal. The filter includes the leased files,
+//! sends a Bloom filter of its open files with its renewals. The filter includes the leased files,
 //! which can be opened without a word to the primary. The primary adds what it has opened or leased for
 //! the node since. Every error is towards waiting for a commit, and a lost report needs no resend.
 
@@ -16,6 +16,9 @@ use crate::message::RequestId;
 
 const BYTES_PER_FILE: usize = 4;
 const BYTES_MAX: usize = 4096;
+
+/// With this many files nearly every bit would be set, so the filter says that all files may be open.
+pub(crate) const LISTED_MAX: usize = 8 * BYTES_MAX;
 
 /// Beyond this many files between two reports, a node is taken to have every file open.
 const RECENT_MAX: usize = 1 << 16;
@@ -46,7 +49,7 @@ impl OpenFiles {
         } else {
             (inodes.len() * BYTES_PER_FILE).clamp(64, BYTES_MAX)
         };
-        let mut filter = vec![0; len];
+        let mut filter = vec![if inodes.len() < LISTED_MAX { 0 } else { u8::MAX }; len];
         for (byte, bit) in inodes.iter().flat_map(|&inode| bits(inode, len)) {
             filter[byte] |= bit;
         }

@@ -13,6 +13,7 @@ use crate::logging::Logging;
 use crate::message::{Body, SessionMessage};
 use crate::primary::journal_space::Shortage;
 use crate::primary::pacing::Pacer;
+use crate::refresh_window::RefreshWindow;
 use crate::route::Probes;
 use crate::stalls::Stalls;
 use crate::{Config, Counters, Output, TICK};
@@ -36,6 +37,7 @@ pub(crate) struct Shared {
     pub stalls: Stalls,
     pub pacer: Pacer,
     pub probes: Probes,
+    pub refreshes: RefreshWindow,
     /// The volumes led here in which changes wait for room.
     pub shortages: BTreeMap<VolumeId, Shortage>,
     /// Until when writes to hot files must yield to ordinary mail, in any volume led here.

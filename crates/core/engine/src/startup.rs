@@ -13,6 +13,7 @@ use crate::fencing::Writers;
 use crate::logging::Logging;
 use crate::namespace::Namespace;
 use crate::primary::Primary;
+use crate::refresh_window::RefreshWindow;
 use crate::route::Route;
 use crate::{Counters, Engine, KeptSession, NodeState, Shared};
 
@@ -128,6 +129,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 stalls: node_state.stalls.clone(),
                 pacer: node_state.pacer.clone(),
                 probes: node_state.probes.clone(),
+                refreshes: RefreshWindow::new(node_state.refreshes.clone()),
                 shortages: BTreeMap::new(),
                 mail_until: now,
                 wake: now,

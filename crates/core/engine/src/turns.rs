@@ -93,6 +93,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 route.tick(&mut self.writers, &mut self.shared);
                 route.search(&self.namespace, &mut self.shared);
             }
+            self.shared.refreshes.tick(self.shared.now, &mut self.shared.outputs);
             let is_done =
                 |&it: &ProcessId| !self.routes.values().any(|route| route.has_call_of(it));
             for process in self.exited.extract_if(.., is_done).collect::<Vec<_>>() {

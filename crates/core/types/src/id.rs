@@ -213,6 +213,11 @@ impl FileId {
         Self { volume, inode: InodeId::ROOT }
     }
 
+    /// Every file of a volume, as a range of keys.
+    pub const fn all_in(volume: VolumeId) -> std::ops::RangeInclusive<Self> {
+        Self { volume, inode: InodeId(0) }..=Self { volume, inode: InodeId(u64::MAX) }
+    }
+
     /// The number that `stat` shows and FUSE uses: the same on every node, for ever.
     pub const fn number(self) -> u64 {
         (self.volume.0 as u64) << InodeId::BITS | self.inode.0

@@ -3,7 +3,7 @@
 //! Invariant: every open file has an entry in the recovery table. Without one the next daemon would take it
 //! for closed, so an open that gets no slot fails.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_types::{Call, CallId, FileId, Handle, InodeId, ProcessId, RecoveryTable, VolumeId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -28,6 +28,8 @@ pub(crate) struct Handles {
     earlier_opens: BTreeMap<CallId, Handle>,
     /// How many handles each file has.
     counts: BTreeMap<FileId, u32>,
+    /// The files whose last handle has been closed since their routes last renewed their sessions.
+    closed: BTreeSet<FileId>,
 }
 
 impl Handles {
@@ -162,6 +164,7 @@ impl<L: RecoveryTable> Writers<L> {
         *count -= 1;
         if *count == 0 {
             self.handles.counts.remove(&file);
+            self.handles.closed.insert(file);
             self.forget_debt(file);
             self.retire_fence(Scope::File(file));
         }
@@ -170,6 +173,15 @@ impl<L: RecoveryTable> Writers<L> {
     pub fn open_in(&self, volume: VolumeId) -> impl Iterator<Item = InodeId> {
         let from = self.handles.counts.range(FileId { volume, inode: InodeId(0) }..);
         from.take_while(move |(file, _)| file.volume == volume).map(|(file, _)| file.inode)
+    }
+
+    /// The files of a volume that have been closed since this was last called. Some may be open again.
+    pub fn take_closed(&mut self, volume: VolumeId) -> Vec<InodeId> {
+        self.handles
+            .closed
+            .extract_if(FileId::all_in(volume), |_| true)
+            .map(|file| file.inode)
+            .collect()
     }
 
     pub fn is_open(&self, file: FileId) -> bool {

@@ -413,6 +413,9 @@ impl Primary {
         }
         let earlier = session.earlier_answer(&job.request);
         if let Some(answer) = earlier.filter(|_| !is_planted(Bug::ApplyResendTwice)) {
+            if let Some(inode) = self.must_reopen(&job, &answer, env.shared) {
+                return self.accept(job.into_open(inode), env);
+            }
             self.note_opened(&job, &answer, &[], env.shared);
             let reply = ToSession::CallReply(CallReply::plain(&job.request, answer));
             let response = Response::In(job.session, reply);

@@ -4,8 +4,11 @@
 //! answered under a lease, no other node can change the file yet. The primary then learns of the
 //! callback when the lease is returned, or from a change that a local process makes through the
 //! library.
+//!
+//! Nothing that is done at each renewal looks at every file, since a node may have hundreds of thousands open.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_types::{
     Call, FileId, InodeId, Instant, Invalidation, Op, PageCacheRole, Position, RecoveryTable,
@@ -20,7 +23,9 @@ use crate::{Output, Shared};
 pub(super) struct Callbacks {
     /// The files that the kernel may have cached: those that are open, or were closed since the
     /// last renewal.
-    files: BTreeSet<InodeId>,
+    files: BTreeMap<InodeId, Standing>,
+    /// Those that were not open when their callbacks began, and so may never be closed.
+    unopened: Vec<InodeId>,
     /// Until when a primary waits for this node to acknowledge invalidations, even across a
     /// handover.
     until: Instant,
@@ -28,18 +33,30 @@ pub(super) struct Callbacks {
     with_foreign_change: BTreeSet<InodeId>,
 }
 
+/// Whether the kernel has been told of the changes to a file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Current,
+    /// It may have missed some. Its invalidation takes its turn in the [window](crate::refresh_window).
+    InDoubt,
+    /// Likewise, but a call may be waiting for that invalidation.
+    Awaited,
+}
+
 impl Callbacks {
     pub fn is_empty(&self) -> bool {
         self.files.is_empty()
     }
 
-    /// Registers a callback on a file that has just been created.
-    pub fn insert(&mut self, inode: InodeId) {
-        self.files.insert(inode);
+    /// Registers a callback, and returns whether it is new.
+    pub fn insert(&mut self, inode: InodeId) -> bool {
+        let Entry::Vacant(entry) = self.files.entry(inode) else { return false };
+        entry.insert(Standing::Current);
+        true
     }
 
     pub fn assume_foreign_changes(&mut self) {
-        self.with_foreign_change.clone_from(&self.files);
+        self.with_foreign_change = self.files.keys().copied().collect();
     }
 
     pub fn extend_until(&mut self, until: Instant) {
@@ -51,11 +68,11 @@ impl Route {
     /// Registers callbacks on all files that were open under an earlier daemon, since the kernel
     /// may have cached any of them.
     pub fn register_open_files<L: RecoveryTable>(&mut self, writers: &Writers<L>) {
-        self.callbacks.files.extend(writers.open_in(self.volume));
+        self.callbacks.files.extend(writers.open_in(self.volume).map(|it| (it, Standing::InDoubt)));
     }
 
     pub fn has_callback(&self, inode: InodeId) -> bool {
-        self.callbacks.files.contains(&inode)
+        self.callbacks.files.contains_key(&inode)
     }
 
     pub fn has_callbacks(&self) -> bool {
@@ -69,15 +86,39 @@ impl Route {
     /// Registers a callback. If the file was open without one, the kernel may have missed any
     /// change.
     pub(super) fn add_callback<L: RecoveryTable>(&mut self, file: FileId, writers: &Writers<L>) {
-        if self.callbacks.files.insert(file.inode) && writers.is_open(file) {
-            self.callbacks.with_foreign_change.insert(file.inode);
+        match (self.callbacks.insert(file.inode), writers.is_open(file)) {
+            (true, true) => _ = self.callbacks.with_foreign_change.insert(file.inode),
+            (true, false) => self.callbacks.unopened.push(file.inode),
+            (false, _) => {}
+        }
+    }
+
+    /// Notes that the callbacks have to be resumed, with another primary or in another session.
+    pub(super) fn break_callbacks(&mut self, shared: &mut Shared) {
+        shared.refreshes.forget(self.volume);
+        self.callbacks.files.values_mut().for_each(|it| *it = Standing::InDoubt);
+        for inode in self.pending().map(|it| it.call.file.inode).collect::<Vec<_>>() {
+            self.expedite_refresh(inode, shared);
+        }
+    }
+
+    /// Lets a file's invalidation pass the window, now or when it comes, because a call may depend on it.
+    pub(super) fn expedite_refresh(&mut self, inode: InodeId, shared: &mut Shared) {
+        if let Some(standing @ Standing::InDoubt) = self.callbacks.files.get_mut(&inode) {
+            *standing = Standing::Awaited;
+            let file = FileId { volume: self.volume, inode };
+            shared.refreshes.expedite(file, shared.now, &mut shared.outputs);
         }
     }
 
     pub fn handle_invalidated(&mut self, invalidation: &Invalidation, shared: &mut Shared) {
-        let Position { epoch, index: upto } = invalidation.position;
+        let (inode, Position { epoch, index: upto }) =
+            (invalidation.file.inode, invalidation.position);
+        if shared.refreshes.end(invalidation, shared.now, &mut shared.outputs) {
+            self.callbacks.files.entry(inode).and_modify(|it| *it = Standing::Current);
+        }
         if epoch == self.epoch {
-            self.tell(InSession::Invalidated(invalidation.file.inode, upto), shared);
+            self.tell(InSession::Invalidated(inode, upto), shared);
         }
     }
 
@@ -87,22 +128,17 @@ impl Route {
         writers: &Writers<L>,
         shared: &mut Shared,
     ) {
-        // Changes that shared a commit arrive together, and are merged into one notification to the
-        // kernel.
-        let queued = shared.outputs.iter_mut().rev().find_map(|output| match output {
-            Output::Invalidation(queued) => Some(queued),
-            _ => None,
-        });
-        match queued {
-            Some(last)
-                if last.file == invalidation.file && last.position < invalidation.position =>
-            {
-                *last = last.followed_by(invalidation);
+        let inode = invalidation.file.inode;
+        match self.callbacks.files.get(&inode) {
+            None | Some(Standing::Current) => tell_kernel(invalidation, shared),
+            Some(&standing) => {
+                shared.refreshes.push(invalidation, shared.now, &mut shared.outputs);
+                if standing == Standing::Awaited {
+                    shared.refreshes.expedite(invalidation.file, shared.now, &mut shared.outputs);
+                }
             }
-            _ => shared.outputs.push_back(Output::Invalidation(invalidation)),
         }
         // The message that dropped the callback may have been lost.
-        let inode = invalidation.file.inode;
         if !writers.is_open(invalidation.file) && !self.is_creating(self.next_request_id) {
             self.callbacks.files.remove(&inode);
             self.drop_callbacks(vec![inode], shared);
@@ -134,12 +170,15 @@ impl Route {
     /// Drops the callbacks on files that are no longer open, in one message.
     pub(super) fn drop_closed_callbacks<L: RecoveryTable>(
         &mut self,
-        writers: &Writers<L>,
+        writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
-        let volume = self.volume;
-        let is_closed = |&inode: &InodeId| !writers.is_open(FileId { volume, inode });
-        let closed: Vec<_> = self.callbacks.files.extract_if(.., is_closed).collect();
+        let (volume, Callbacks { files, unopened, .. }) = (self.volume, &mut self.callbacks);
+        let mut closed = writers.take_closed(volume);
+        closed.append(unopened);
+        closed.retain(|&inode| {
+            !writers.is_open(FileId { volume, inode }) && files.remove(&inode).is_some()
+        });
         if !closed.is_empty() {
             self.drop_callbacks(closed, shared);
         }
@@ -158,13 +197,27 @@ impl Route {
         &mut self,
         inodes: impl Iterator<Item = InodeId>,
     ) -> (RequestId, Vec<InodeId>) {
-        let callbacks = inodes.filter(|inode| self.callbacks.files.contains(inode)).collect();
+        let callbacks = inodes.filter(|inode| self.callbacks.files.contains_key(inode)).collect();
         (self.take_request_id(), callbacks)
     }
 
     /// All callbacks, for a primary that has not confirmed the session yet.
     pub(super) fn callbacks_to_resume(&mut self) -> Option<(RequestId, Vec<InodeId>)> {
         (!self.is_ready())
-            .then(|| (self.take_request_id(), self.callbacks.files.iter().copied().collect()))
+            .then(|| (self.take_request_id(), self.callbacks.files.keys().copied().collect()))
+    }
+}
+
+/// Changes that shared a commit arrive together, and are merged into one notification to the kernel.
+fn tell_kernel(invalidation: Invalidation, shared: &mut Shared) {
+    let queued = shared.outputs.iter_mut().rev().find_map(|output| match output {
+        Output::Invalidation(queued) => Some(queued),
+        _ => None,
+    });
+    match queued {
+        Some(last) if last.file == invalidation.file && last.position < invalidation.position => {
+            *last = last.followed_by(invalidation);
+        }
+        _ => shared.outputs.push_back(Output::Invalidation(invalidation)),
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{FileId, InodeId, Instant, VolumeId};
+use emberfs_types::{FileId, Instant, VolumeId};
 
 /// How long the invalidator has to drop a volume's pages, before the node's callbacks run out.
 pub const MARGIN: Duration = Duration::from_millis(500);
@@ -21,7 +21,6 @@ pub struct CachedFiles {
 
 impl CachedFiles {
     pub fn files_in(&self, volume: VolumeId) -> impl Iterator<Item = (FileId, bool)> {
-        let [first, last] = [0, u64::MAX].map(|inode| FileId { volume, inode: InodeId(inode) });
-        self.files.range(first..=last).map(|(&file, &has_pages)| (file, has_pages))
+        self.files.range(FileId::all_in(volume)).map(|(&file, &has_pages)| (file, has_pages))
     }
 }

@@ -1,17 +1,35 @@
 //! The tracker's one record for each file. An empty record is removed.
+//!
+//! A node may have hundreds of thousands of idle files open. So a round looks at the records that have been added
+//! to lately, and at only a few of the others.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
-use emberfs_types::{FileId, Handle, InodeId, Instant, ShardId, VolumeId};
-use rustc_hash::FxHashSet;
+use emberfs_types::{FileId, Handle, Instant, ShardId, VolumeId};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::invalidations::PendingInvalidation;
 use super::resizing::Truncation;
 use crate::page_cache::refreshes::Refreshes;
 use crate::page_cache::sizes::Sizes;
 
+/// For how many rounds a record is looked at after a change. A closed file loses its callback within two.
+const RECENT_ROUNDS: u8 = 5;
+/// How many of the other records of a shard one round looks at.
+pub const SWEPT_MAX: usize = 256;
+
 #[derive(Debug, Default)]
-pub struct Files(BTreeMap<FileId, Record>);
+pub struct Files([ShardFiles; ShardId::COUNT]);
+
+#[derive(Debug, Default)]
+struct ShardFiles {
+    records: BTreeMap<FileId, Record>,
+    /// With the rounds that are left. A file stays while it has an invalidation.
+    recent: FxHashMap<FileId, u8>,
+    /// Where the sweep over the others goes on.
+    sweep_from: Option<FileId>,
+}
 
 #[derive(Debug, Default)]
 pub struct Record {
@@ -77,21 +95,27 @@ impl Record {
 }
 
 impl Files {
+    fn shard(&mut self, volume: VolumeId) -> &mut ShardFiles {
+        &mut self.0[ShardId::of(volume).index()]
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.0.iter().all(|shard| shard.records.is_empty())
     }
 
     pub fn get(&self, file: FileId) -> Option<&Record> {
-        self.0.get(&file)
+        self.0[ShardId::of(file.volume).index()].records.get(&file)
     }
 
     pub fn get_mut(&mut self, file: FileId) -> Option<&mut Record> {
-        self.0.get_mut(&file)
+        self.shard(file.volume).records.get_mut(&file)
     }
 
     /// A file's record, to add something to it.
     pub fn entry(&mut self, file: FileId) -> &mut Record {
-        self.0.entry(file).or_default()
+        let shard = self.shard(file.volume);
+        shard.recent.insert(file, RECENT_ROUNDS);
+        shard.records.entry(file).or_default()
     }
 
     /// Makes a change that may leave a record empty.
@@ -99,19 +123,33 @@ impl Files {
         let record = self.entry(file);
         let outcome = change(record);
         if record.is_empty() {
-            self.0.remove(&file);
+            let shard = self.shard(file.volume);
+            shard.records.remove(&file);
+            shard.recent.remove(&file);
         }
         outcome
     }
 
-    /// Likewise, for every record of a shard.
-    pub fn change_all_of(&mut self, shard: ShardId, mut change: impl FnMut(FileId, &mut Record)) {
-        self.0.retain(|&file, record| {
-            if ShardId::of(file.volume) == shard {
-                change(file, record);
+    /// Likewise, once for each record that is due in a shard's round.
+    pub fn change_due(&mut self, shard: ShardId, mut change: impl FnMut(FileId, &mut Record)) {
+        let ShardFiles { records, recent, sweep_from } = &mut self.0[shard.index()];
+        let from = sweep_from.map_or(Bound::Unbounded, Bound::Included);
+        let mut swept = records.range((from, Bound::Unbounded)).map(|(&file, _)| file);
+        for file in swept.by_ref().take(SWEPT_MAX) {
+            recent.entry(file).or_insert(1);
+        }
+        *sweep_from = swept.next();
+        recent.retain(|&file, rounds| {
+            let record = records.get_mut(&file).expect("only records are listed");
+            change(file, record);
+            if record.is_empty() {
+                records.remove(&file);
+                return false;
             }
-            !record.is_empty()
+            *rounds -= u8::from(record.invalidations.is_empty());
+            *rounds > 0
         });
+        recent.shrink_to(2 * recent.len().max(SWEPT_MAX));
     }
 
     pub fn open(&self, file: FileId) -> Option<&OpenFile> {
@@ -131,8 +169,8 @@ impl Files {
     }
 
     pub fn cached_in(&mut self, volume: VolumeId) -> impl Iterator<Item = (FileId, &mut Cached)> {
-        let [first, last] = [0, u64::MAX].map(|inode| FileId { volume, inode: InodeId(inode) });
-        self.0.range_mut(first..=last).filter_map(|(&file, it)| Some((file, it.cached.as_mut()?)))
+        let records = self.shard(volume).records.range_mut(FileId::all_in(volume));
+        records.filter_map(|(&file, it)| Some((file, it.cached.as_mut()?)))
     }
 
     pub fn invalidations(&self, file: FileId) -> &[PendingInvalidation] {

@@ -73,10 +73,11 @@ impl Tracker {
     /// The file's deadline, if that is near or has passed.
     pub fn expiring(&self, file: FileId) -> Option<Instant> {
         let deadline = *self.deadlines.get(&file.volume)?;
-        (self.invalidator.is_some()
-            && self.is_tracked(file)
-            && deadline - now() < self.lease_term(file.volume).scale(EXPIRING))
-        .then_some(deadline)
+        (self.is_tracked(file) && self.is_near(file.volume, deadline)).then_some(deadline)
+    }
+
+    fn is_near(&self, volume: VolumeId, deadline: Instant) -> bool {
+        self.invalidator.is_some() && deadline - now() < self.lease_term(volume).scale(EXPIRING)
     }
 
     fn lease_term(&self, volume: VolumeId) -> LeaseTerm {
@@ -144,12 +145,14 @@ impl Tracker {
     }
 
     pub(super) fn restore(&mut self, awaited: &[FileId]) {
-        let is_ready = |file: &&FileId| {
-            self.restores.waiting.contains(file) && self.expiring(**file).is_none()
-        };
-        let room = RESTORING_MAX.saturating_sub(self.restores.begun.len());
-        let others = self.restores.waiting.iter().filter(is_ready).take(room);
-        for file in awaited.iter().filter(is_ready).chain(others).copied().collect::<Vec<_>>() {
+        let Restores { waiting, begun } = &self.restores;
+        let is_ready = |file: &&FileId| waiting.contains(file) && self.expiring(**file).is_none();
+        // The files of a volume that is still down are not even looked at.
+        let volumes = self.deadlines.iter().filter(|&(&volume, &at)| !self.is_near(volume, at));
+        let others = volumes.flat_map(|(&volume, _)| waiting.range(FileId::all_in(volume)));
+        let room = if waiting.is_empty() { 0 } else { RESTORING_MAX.saturating_sub(begun.len()) };
+        let due = awaited.iter().filter(is_ready).chain(others.take(room));
+        for file in due.copied().collect::<Vec<_>>() {
             if self.restores.begun.insert(file) {
                 self.restores.waiting.remove(&file);
                 self.send(Command::Restore(file));

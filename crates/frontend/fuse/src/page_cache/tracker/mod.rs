@@ -39,6 +39,9 @@ const ROUND: Duration = Duration::from_millis(200);
 const LATE_REPLY_MAX: Duration = Duration::from_millis(500);
 const LATE_REPLY_POLL: Duration = Duration::from_micros(500);
 
+/// Each report can bring the next, so without a limit the invalidator could keep an engine's thread for ever.
+const REPORTS_PER_POLL: usize = 32;
+
 #[derive(Debug, Default)]
 pub struct Tracker {
     invalidator: Option<Connection>,
@@ -109,8 +112,12 @@ impl Tracker {
         true
     }
 
+    /// Handles a bounded number of reports. The descriptor stays readable if there are more.
     pub fn poll_invalidator(&mut self) {
-        while let Some(report) = self.invalidator.as_mut().and_then(Connection::next_report) {
+        for _ in 0..REPORTS_PER_POLL {
+            let Some(report) = self.invalidator.as_mut().and_then(Connection::next_report) else {
+                return;
+            };
             match report {
                 Report::Restored(file, has_size) => self.handle_restored(file, has_size),
                 Report::Invalidated(file) => self.handle_invalidated(file),
@@ -173,7 +180,7 @@ impl Tracker {
     fn run_round(&mut self, callbacks: &impl CallbackView) {
         self.invalidator.iter().for_each(|invalidator| resume(invalidator.pid));
         let (now, mut closed) = (now(), Vec::new());
-        self.files.change_all_of(callbacks.shard(), |file, record| {
+        self.files.change_due(callbacks.shard(), |file, record| {
             for invalidation in &mut record.invalidations {
                 self.expired.extend(invalidation.count_round(now).into_iter().map(|it| (file, it)));
             }
@@ -186,6 +193,9 @@ impl Tracker {
             self.restores.cancel(file);
             self.send(Command::Untrack(file));
         }
-        self.deadlines.retain(|&volume, _| self.files.cached_in(volume).next().is_some());
+        self.deadlines.retain(|&volume, _| {
+            ShardId::of(volume) != callbacks.shard()
+                || self.files.cached_in(volume).next().is_some()
+        });
     }
 }

@@ -23,11 +23,12 @@ impl Tracker {
     }
 
     pub fn remove_handle(&mut self, file: FileId, handle: Handle) {
-        let Some(open) = self.files.open_mut(file) else { return };
-        open.handles.remove(&handle);
-        if open.handles.is_empty() {
-            self.files.change(file, |it| it.open = None);
-        }
+        self.files.change(file, |record| {
+            record.open.take_if(|open| {
+                open.handles.remove(&handle);
+                open.handles.is_empty()
+            });
+        });
     }
 
     pub fn is_open(&self, file: FileId) -> bool {
