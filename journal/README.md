@@ -734,6 +734,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [ST6. A disk that gave errors took the mount down](bugs/st6-failing-disk-stops-the-mount.md)
 - [ST9, DE4. An index took no writes although its disk had room again](bugs/st9-index-stays-read-only.md)
 - [ST8. A node with a hung disk stopped following the map](bugs/st8-hung-disk-stops-the-map.md)
+- [SX2. A node with many open files did not recover from a takeover](bugs/sx2-open-files-outlast-a-takeover.md)
+- [SX5. A file that was created across a takeover had no callback](bugs/sx5-resent-create-has-no-callback.md)
 - [SX1, SX3. First changes under the library took quadratic time](bugs/sx1-one-name-for-all-exit-guards.md)
 - [ST5. A primary with a full disk neither repaired a block nor handed over](bugs/st5-full-primary-keeps-its-damage.md)
 - [J4. The library missed the threads of `SIGEV_THREAD`](bugs/j4-threads-of-notifications.md)

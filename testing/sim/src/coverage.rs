@@ -80,6 +80,8 @@ pub struct Coverage {
     pub purged_trashes: u64,
     /// Names that watchers knew of from events, in the scenarios that have watchers.
     pub watched_names: u64,
+    /// Sizes that kernels kept through an outage, in the scenarios that have idle files.
+    pub kept_sizes: u64,
     /// Bytes written to packs, in the scenarios that have slow disks.
     pub packed_bytes: u64,
     /// Fetches that needed one of those.
@@ -119,6 +121,7 @@ impl Default for Coverage {
             killings: 0,
             purged_trashes: 0,
             watched_names: 0,
+            kept_sizes: 0,
             packed_bytes: 0,
             cold_fetches: 0,
             bare_copies: 0,
@@ -161,6 +164,7 @@ impl AddAssign for Coverage {
         self.killings += other.killings;
         self.purged_trashes += other.purged_trashes;
         self.watched_names += other.watched_names;
+        self.kept_sizes += other.kept_sizes;
         self.packed_bytes += other.packed_bytes;
         self.cold_fetches += other.cold_fetches;
         self.bare_copies += other.bare_copies;

@@ -31,6 +31,7 @@ mod damage;
 mod event_queue;
 mod far_locks;
 mod faults;
+mod idle_files;
 mod invalidator;
 mod kernel;
 mod killings;

@@ -43,6 +43,10 @@ pub enum Failure {
         "at {at:?} a cache on node {node} hid a logged write that had returned (R9): {call:.300}"
     )]
     Stale { node: NodeId, call: String, at: Duration },
+    #[error(
+        "at {at:?} node {node}'s kernel relied on a size of {file:?} that lacks a synced append"
+    )]
+    OldSize { node: NodeId, file: emberfs_types::FileId, at: Duration },
     #[error("at {at:?} node {node} answered directly, but the queued path gives {what:.600}")]
     Direct { node: NodeId, what: String, at: Duration },
     #[error("all is well, and yet a call fails: {0}")]
@@ -80,6 +84,7 @@ impl World {
             self.kill_processes(node);
         }
         let report = check(&self.history);
+        self.coverage.kept_sizes = self.idle_files.kept;
         self.coverage[Path::Calls] = report.operations as u64;
         self.coverage[Path::InDoubt] = report.in_doubt as u64;
         self.coverage[Path::Settled] = report.settled as u64;
@@ -101,6 +106,9 @@ impl World {
         }
         self.spawn(NodeId(1), Duty::Demand, |_| Client::preparer(plan));
         self.wait_until("the files are made", |world| world.processes.is_empty())?;
+        if self.setup.has_idle_files {
+            self.prepare_idle_files();
+        }
         self.failure.take().map_or(Ok(()), Err)
     }
 

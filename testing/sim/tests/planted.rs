@@ -37,6 +37,8 @@ const fn exposure(bug: Bug) -> (&'static [Trouble], Option<Rule>) {
         Bug::SkipCacheDeadline => (&[Trouble::Pause], Some(Rule::Fresh)),
         Bug::OutlastLock => (&[Trouble::Pause, Trouble::Kill(Disk::Same)], Some(Rule::Exclusion)),
         Bug::CacheDespiteLoggers
+        | Bug::ForgetUnresumed
+        | Bug::IgnoreChangedFiles
         | Bug::DirectSkipsConfirmation
         | Bug::DirectSkipsGuard
         | Bug::DirectSkipsRecall
@@ -76,6 +78,7 @@ fn every_planted_bug_is_caught() {
                     scenario.straddling().walking().confirming_within(Duration::from_millis(100))
                 }
                 Bug::ReplyUnconfirmed => scenario.virtualized(),
+                Bug::ForgetUnresumed | Bug::IgnoreChangedFiles => scenario.resuming_late(),
                 _ => scenario,
             }
         };
@@ -84,6 +87,9 @@ fn every_planted_bug_is_caught() {
             (Failure::Stuck { .. }, None) => bug == Bug::KeepRefusedNextHolder,
             (Failure::Stale { .. }, None) => bug == Bug::CacheDespiteLoggers,
             (Failure::Direct { .. }, None) => format!("{bug:?}").starts_with("Direct"),
+            (Failure::OldSize { .. }, None) => {
+                matches!(bug, Bug::ForgetUnresumed | Bug::IgnoreChangedFiles)
+            }
             _ => false,
         };
         let mut from = 0;

@@ -14,6 +14,7 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::changed_files::ChangedFiles;
 use crate::losses::{LossNews, LossNumber};
 use crate::open_files::OpenFiles;
 use crate::tags::{LockedFiles, Reliance, Revocation, Tag};
@@ -223,6 +224,9 @@ pub(crate) enum InSession {
     WantsNoLeases,
     /// The requests before this one were an earlier daemon's, and must not be executed any more. Since version 4.
     DropBefore(RequestId),
+    /// Comes before the renewal that resumes callbacks with this request id. Apart from these files, the kernel has
+    /// taken in every invalidation that the node has acknowledged in this session. Since version 5.
+    InDoubt(RequestId, Vec<InodeId>),
 }
 
 /// No longer sent.
@@ -410,6 +414,8 @@ pub(crate) enum ToSession {
     EndedBefore(RequestId),
     /// A reply waits for the invalidation of this file, whose callback was resumed. Since version 5.
     Awaited(InodeId),
+    /// Answers [`InSession::InDoubt`]: the kernel has missed no change to any other file. Since version 5.
+    Changed(Box<ChangedFiles>),
 }
 
 /// A `flock`, and the call that it keeps out.

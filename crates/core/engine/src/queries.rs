@@ -29,6 +29,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.routes.get(&volume).map(Route::callbacks_until).unwrap_or_default()
     }
 
+    /// Whether a file is known not to have changed behind the kernel's back, although its volume's callbacks
+    /// lapsed at that time. The answer holds until [`Self::callbacks_until`].
+    pub fn is_unaffected(&self, file: FileId, lapse: Instant) -> bool {
+        self.routes.get(&file.volume).is_some_and(|route| route.is_unaffected(file.inode, lapse))
+    }
+
     /// The lease term that a volume's primary has last stated.
     pub fn lease_term(&self, volume: VolumeId) -> LeaseTerm {
         self.routes.get(&volume).map_or(self.shared.lease_term, Route::lease_term)

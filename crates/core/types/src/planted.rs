@@ -64,11 +64,15 @@ pub enum Bug {
     DirectSkipsRecall,
     /// A guest's write or fsync returns before its confirmation (R10).
     ReplyUnconfirmed,
+    /// A primary does not record the files that it changes before all callbacks have been resumed (R10).
+    ForgetUnresumed,
+    /// A new primary takes that record for empty (R10).
+    IgnoreChangedFiles,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 29] = [
+    pub const ALL: [Self; 31] = [
         Self::ConfirmBeforeReplicating,
         Self::SkipFlush,
         Self::SkipEpochCheck,
@@ -98,6 +102,8 @@ impl Bug {
         Self::DirectSkipsGuard,
         Self::DirectSkipsRecall,
         Self::ReplyUnconfirmed,
+        Self::ForgetUnresumed,
+        Self::IgnoreChangedFiles,
     ];
 }
 

@@ -251,6 +251,8 @@ pub enum MetaKey {
     LastErasure,
     /// Says that a file's [`Inode::stored`] is too high, and is to be counted again. Since version 5.
     Recount(InodeId),
+    /// One word of the summary of the files whose changes some kernel may not have been told of. Since version 5.
+    ChangedFiles(u8),
     /// Stands in for what the next release will add, in the build that `make next` makes.
     #[cfg(feature = "next-version")]
     NextVersion,

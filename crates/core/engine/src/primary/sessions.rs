@@ -357,6 +357,7 @@ impl Primary {
                     self.drop_callbacks(node, inode, at, env.shared);
                 }
             }
+            InSession::InDoubt(since, inodes) => self.callbacks.expect(node, since, inodes),
             InSession::Invalidated(inode, upto) => {
                 self.handle_invalidated(node, inode, upto, env.shared);
             }

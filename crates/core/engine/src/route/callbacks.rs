@@ -5,19 +5,30 @@
 //! callback when the lease is returned, or from a change that a local process makes through the
 //! library.
 //!
+//! With a new primary, the kernel may have missed two kinds of change. The primary knows those of
+//! [which it would have been told](crate::changed_files). The route knows the files that it has used lately: a
+//! change through this kernel may have been lost or have failed, or a refresh may have failed. Every other file
+//! needs no invalidation, and no refresh after its callback has lapsed. A new session or daemon doubts every file.
+//!
 //! Nothing that is done at each renewal looks at every file, since a node may have hundreds of thousands open.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use emberfs_types::{
-    Call, FileId, InodeId, Instant, Invalidation, Op, PageCacheRole, Position, RecoveryTable,
+    Call, FileId, InodeId, Instant, Invalidation, LEASE_TERM, Op, PageCacheRole, Position,
+    Recipient, RecoveryTable, Version,
 };
 
 use super::Route;
+use crate::changed_files::ChangedFiles;
 use crate::fencing::Writers;
 use crate::message::{CallRequest, InSession, RequestId};
 use crate::{Output, Shared};
+
+/// A file is in doubt after an outage if it was last used this shortly before. An outage may be noticed a term late.
+const RECENT: Duration = LEASE_TERM.saturating_mul(2);
 
 #[derive(Default)]
 pub(super) struct Callbacks {
@@ -29,6 +40,10 @@ pub(super) struct Callbacks {
     /// Until when a primary waits for this node to acknowledge invalidations, even across a
     /// handover.
     until: Instant,
+    /// When a primary that had confirmed the session was last known to have committed what it was given.
+    settled_at: Instant,
+    /// The primary has yet to say which files it will invalidate.
+    awaits_changed: bool,
     /// The files with callbacks that another writer has changed.
     with_foreign_change: BTreeSet<InodeId>,
 }
@@ -36,11 +51,18 @@ pub(super) struct Callbacks {
 /// Whether the kernel has been told of the changes to a file.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
-    Current,
+    /// With when the file was last opened, changed or refreshed here.
+    Current(Instant),
     /// It may have missed some. Its invalidation takes its turn in the [window](crate::refresh_window).
     InDoubt,
     /// Likewise, but a call may be waiting for that invalidation.
     Awaited,
+}
+
+impl Standing {
+    fn was_idle_at(self, time: Instant) -> bool {
+        matches!(self, Self::Current(used) if used + RECENT <= time)
+    }
 }
 
 impl Callbacks {
@@ -49,9 +71,9 @@ impl Callbacks {
     }
 
     /// Registers a callback, and returns whether it is new.
-    pub fn insert(&mut self, inode: InodeId) -> bool {
+    pub fn insert(&mut self, inode: InodeId, now: Instant) -> bool {
         let Entry::Vacant(entry) = self.files.entry(inode) else { return false };
-        entry.insert(Standing::Current);
+        entry.insert(Standing::Current(now));
         true
     }
 
@@ -59,8 +81,21 @@ impl Callbacks {
         self.with_foreign_change = self.files.keys().copied().collect();
     }
 
-    pub fn extend_until(&mut self, until: Instant) {
-        self.until = self.until.max(until);
+    /// Notes that what the kernel has of a file may rest on a call or an invalidation that is going on now.
+    fn note_use(&mut self, inode: InodeId, now: Instant) {
+        if let Some(Standing::Current(used)) = self.files.get_mut(&inode) {
+            *used = now;
+        }
+    }
+
+    /// The same for a call that begins or ends.
+    pub fn note_call(&mut self, call: &Call, role: PageCacheRole, now: Instant) {
+        if call.op.outdates_kernel()
+            || role == PageCacheRole::Cached
+            || call.caller.recipient == Recipient::Invalidator
+        {
+            self.note_use(call.file.inode, now);
+        }
     }
 }
 
@@ -79,24 +114,67 @@ impl Route {
         !self.callbacks.is_empty()
     }
 
+    /// Whether the kernel's size of a file is still right, although the callbacks lapsed at some time.
+    pub fn is_unaffected(&self, inode: InodeId, lapse: Instant) -> bool {
+        self.callbacks.files.get(&inode).is_some_and(|it| it.was_idle_at(lapse))
+    }
+
+    /// Extends the callbacks, upon a renewal by a primary that had committed all that it had at `settled_at`.
+    pub(super) fn renew_callbacks(&mut self, settled_at: Instant, shared: &mut Shared) {
+        self.handle_changed(&ChangedFiles::ALL, shared);
+        self.callbacks.until = self.callbacks.until.max(self.liveness.valid_until());
+        if self.is_ready() {
+            self.callbacks.settled_at = self.callbacks.settled_at.max(settled_at);
+        }
+    }
+
     pub fn callbacks_until(&self) -> Instant {
         self.callbacks.until
     }
 
     /// Registers a callback. If the file was open without one, the kernel may have missed any
     /// change.
-    pub(super) fn add_callback<L: RecoveryTable>(&mut self, file: FileId, writers: &Writers<L>) {
-        match (self.callbacks.insert(file.inode), writers.is_open(file)) {
+    pub(super) fn add_callback<L: RecoveryTable>(
+        &mut self,
+        file: FileId,
+        writers: &Writers<L>,
+        now: Instant,
+    ) {
+        match (self.callbacks.insert(file.inode, now), writers.is_open(file)) {
             (true, true) => _ = self.callbacks.with_foreign_change.insert(file.inode),
             (true, false) => self.callbacks.unopened.push(file.inode),
             (false, _) => {}
         }
     }
 
-    /// Notes that the callbacks have to be resumed, with another primary or in another session.
+    /// Notes that the callbacks have to be resumed with another primary.
     pub(super) fn break_callbacks(&mut self, shared: &mut Shared) {
         shared.refreshes.forget(self.volume);
-        self.callbacks.files.values_mut().for_each(|it| *it = Standing::InDoubt);
+        let pending = self.pending().map(|it| it.call.file.inode);
+        for inode in pending.chain(self.leased.iter().map(|it| it.inode)).collect::<Vec<_>>() {
+            self.callbacks.note_use(inode, shared.now);
+        }
+        self.callbacks.awaits_changed = true;
+        let (has_summary, at) = (shared.version >= Version::V5, self.callbacks.settled_at);
+        self.doubt_callbacks(|_, it| !(has_summary && it.was_idle_at(at)), shared);
+    }
+
+    /// No primary keeps track of what a node misses between its sessions.
+    pub(super) fn doubt_all_callbacks(&mut self, shared: &mut Shared) {
+        self.doubt_callbacks(|_, _| true, shared);
+    }
+
+    /// Takes a new primary's summary. Without one, any file may have changed.
+    pub(super) fn handle_changed(&mut self, changed: &ChangedFiles, shared: &mut Shared) {
+        if std::mem::take(&mut self.callbacks.awaits_changed) {
+            let is_current = |it| matches!(it, Standing::Current(_));
+            self.doubt_callbacks(|inode, it| is_current(it) && changed.may_include(inode), shared);
+        }
+    }
+
+    fn doubt_callbacks(&mut self, which: impl Fn(InodeId, Standing) -> bool, shared: &mut Shared) {
+        let doubted = self.callbacks.files.iter_mut().filter(|it| which(*it.0, *it.1));
+        doubted.for_each(|(_, standing)| *standing = Standing::InDoubt);
         for inode in self.pending().map(|it| it.call.file.inode).collect::<Vec<_>>() {
             self.expedite_refresh(inode, shared);
         }
@@ -115,8 +193,9 @@ impl Route {
         let (inode, Position { epoch, index: upto }) =
             (invalidation.file.inode, invalidation.position);
         if shared.refreshes.end(invalidation, shared.now, &mut shared.outputs) {
-            self.callbacks.files.entry(inode).and_modify(|it| *it = Standing::Current);
+            self.callbacks.files.entry(inode).and_modify(|it| *it = Standing::Current(shared.now));
         }
+        self.callbacks.note_use(inode, shared.now);
         if epoch == self.epoch {
             self.tell(InSession::Invalidated(inode, upto), shared);
         }
@@ -129,8 +208,9 @@ impl Route {
         shared: &mut Shared,
     ) {
         let inode = invalidation.file.inode;
+        self.callbacks.note_use(inode, shared.now);
         match self.callbacks.files.get(&inode) {
-            None | Some(Standing::Current) => tell_kernel(invalidation, shared),
+            None | Some(Standing::Current(_)) => tell_kernel(invalidation, shared),
             Some(&standing) => {
                 shared.refreshes.push(invalidation, shared.now, &mut shared.outputs);
                 if standing == Standing::Awaited {
@@ -201,10 +281,19 @@ impl Route {
         (self.take_request_id(), callbacks)
     }
 
-    /// All callbacks, for a primary that has not confirmed the session yet.
-    pub(super) fn callbacks_to_resume(&mut self) -> Option<(RequestId, Vec<InodeId>)> {
-        (!self.is_ready())
-            .then(|| (self.take_request_id(), self.callbacks.files.keys().copied().collect()))
+    /// All callbacks, for the renewal that comes next, if its primary has not confirmed the session yet.
+    pub(super) fn callbacks_to_resume(
+        &mut self,
+        shared: &mut Shared,
+    ) -> Option<(RequestId, Vec<InodeId>)> {
+        let since = (!self.is_ready()).then(|| self.take_request_id())?;
+        let files = &self.callbacks.files;
+        let in_doubt = files.iter().filter(|it| !matches!(it.1, Standing::Current(_)));
+        let in_doubt: Vec<_> = in_doubt.map(|(&inode, _)| inode).collect();
+        if shared.version >= Version::V5 && in_doubt.len() < files.len() {
+            self.tell(InSession::InDoubt(since, in_doubt), shared);
+        }
+        Some((since, files.keys().copied().collect()))
     }
 }
 

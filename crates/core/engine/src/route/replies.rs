@@ -263,11 +263,12 @@ impl Route {
         self.note_wait(pending, answer == Err(Errno::EIO), shared);
         let Pending { id, ref call, role, .. } = *pending;
         self.note_failure(call, &answer, writers.handles());
+        self.callbacks.note_call(call, role, shared.now);
         match (&call.op, call.handle, &answer) {
             (Op::Create(_), Some(handle), &Ok(Reply::Found(file, _))) => {
                 writers.finish_create(id, call, handle, file);
                 if role == PageCacheRole::Cached {
-                    self.callbacks.insert(file.inode);
+                    self.callbacks.insert(file.inode, shared.now);
                 }
             }
             (Op::Create(_), Some(handle), _) => writers.cancel_create(handle),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{FileId, Name, Op, PageCacheRole, Reply};
+use emberfs_types::{FileId, Instant, LEASE_TERM, Name, Op, PageCacheRole, Reply, Version};
 
 use crate::rig::{A, B, C, D, Open, Rig, create, write};
 
@@ -104,4 +104,128 @@ fn a_create_that_is_answered_by_the_next_primary_has_a_callback_and_the_present_
     rig.run(A_WHILE);
     assert_eq!(rig.answer(change), None);
     assert_eq!(rig.refresh(D), Some(3));
+}
+
+/// Long enough for a file to count as idle, and to leave the summary of changed files.
+const IDLE: Duration = Duration::from_secs(8);
+
+/// A cluster in which `D` has had 100 files open for some time without using them.
+fn with_idle_files() -> (Rig, Vec<FileId>) {
+    let mut rig = Rig::for_many_files(1 << 20);
+    let held = hold(&mut rig, 100);
+    rig.run(IDLE);
+    (rig, held)
+}
+
+/// The files that `D`'s kernel is told of. It may keep the size of every other one after a `lapse`, and of none of these.
+fn outdated(rig: &mut Rig, held: &[FileId], lapse: Instant) -> Vec<FileId> {
+    let affected = affected(rig, held, lapse);
+    let mut told = refresh_until_done(rig);
+    told.sort();
+    told.dedup();
+    assert_eq!(told, affected);
+    told
+}
+
+fn affected(rig: &Rig, held: &[FileId], lapse: Instant) -> Vec<FileId> {
+    held.iter().copied().filter(|&file| !rig.is_unaffected(D, file, lapse)).collect()
+}
+
+fn lose_primary(rig: &mut Rig) {
+    rig.isolate(&[rig.entry().primary]);
+    rig.run(2 * LEASE_TERM);
+}
+
+/// SX2.
+#[test]
+fn a_takeover_invalidates_only_what_has_changed() {
+    let (mut rig, held) = with_idle_files();
+    let (writer, own) = (rig.open(C, held[7]), rig.open(D, held[9]));
+    rig.call_as(PageCacheRole::Uncached, own, write("own")).unwrap();
+    rig.lose(|_, to, message| to == D && message.contains("Invalidation"));
+    rig.begin(writer, write("new"));
+    rig.run(A_WHILE);
+    let lapse = rig.callbacks_until(D);
+    lose_primary(&mut rig);
+    assert_eq!(outdated(&mut rig, &held, lapse), [held[7], held[9]]);
+}
+
+#[test]
+fn a_change_stays_in_the_summary_until_it_is_acknowledged() {
+    let (mut rig, held) = with_idle_files();
+    let writer = rig.open(C, held[7]);
+    rig.lose(|_, to, message| to == D && message.contains("Invalidation"));
+    rig.begin(writer, write("new"));
+    rig.run(IDLE);
+    let lapse = rig.callbacks_until(D);
+    lose_primary(&mut rig);
+    assert_eq!(outdated(&mut rig, &held, lapse), [held[7]]);
+}
+
+#[test]
+fn a_change_by_a_primary_that_the_node_never_reached_is_invalidated_by_the_next() {
+    let (mut rig, held) = with_idle_files();
+    let lapse = rig.callbacks_until(D);
+    rig.lose(|from, to, _| (from, to) == (D, B));
+    rig.begin_handover(A, B);
+    rig.run(A_WHILE / 2);
+    let writer = rig.open(C, held[7]);
+    rig.begin(writer, write("new"));
+    rig.run(A_WHILE / 2);
+    rig.hand_over(B, C);
+    assert_eq!(outdated(&mut rig, &held, lapse), [held[7]]);
+}
+
+#[test]
+fn every_file_is_in_doubt_if_a_message_of_the_resumption_is_lost() {
+    for lost in ["InDoubt", "Changed("] {
+        let (mut rig, held) = with_idle_files();
+        let lapse = rig.callbacks_until(D);
+        rig.lose(move |_, _, message| message.contains(lost));
+        rig.hand_over(A, B);
+        assert_eq!(affected(&rig, &held, lapse), held, "{lost}");
+    }
+}
+
+#[test]
+fn every_file_is_invalidated_in_a_new_session() {
+    let (mut rig, held) = with_idle_files();
+    rig.isolate(&[D]);
+    rig.run(2 * LEASE_TERM);
+    rig.heal();
+    rig.run(A_WHILE);
+    assert_eq!(refresh_until_done(&mut rig).len(), held.len());
+}
+
+#[test]
+fn every_file_is_invalidated_if_the_last_primary_kept_no_summary() {
+    for version in [Version::V4, Version::V5] {
+        let mut rig = Rig::for_many_files(1 << 20);
+        rig.set_version(Version::V4);
+        let held = hold(&mut rig, 100);
+        rig.run(IDLE);
+        rig.set_version(version);
+        rig.begin_handover(A, B);
+        assert_eq!(refresh_until_done(&mut rig).len(), held.len());
+    }
+}
+
+#[test]
+fn a_refresh_that_one_takeover_left_undone_is_made_after_the_next() {
+    let mut rig = Rig::for_many_files(1 << 20);
+    let held = hold(&mut rig, 100);
+    rig.lose(|_, to, message| to == D && message.contains("Invalidation"));
+    rig.hand_over(A, B);
+    rig.run(IDLE);
+    rig.heal();
+    rig.begin_handover(B, C);
+    assert_eq!(refresh_until_done(&mut rig).len(), held.len());
+}
+
+#[test]
+fn a_lapse_in_one_session_affects_no_idle_file() {
+    let (mut rig, held) = with_idle_files();
+    let lapse = rig.callbacks_until(D);
+    rig.freeze_daemon(D, Duration::from_millis(2500));
+    assert_eq!(outdated(&mut rig, &held, lapse), []);
 }

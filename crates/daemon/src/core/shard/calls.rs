@@ -325,6 +325,10 @@ impl CallbackView for EngineCallbacks<'_> {
         self.0.callbacks_until(volume)
     }
 
+    fn is_unaffected(&self, file: FileId, lapse: Instant) -> bool {
+        self.0.is_unaffected(file, lapse)
+    }
+
     fn lease_term(&self, volume: VolumeId) -> emberfs_types::LeaseTerm {
         self.0.lease_term(volume)
     }

@@ -269,6 +269,10 @@ impl<W: CallbackView> CallbackView for WithRequests<'_, W> {
         self.0.until(volume)
     }
 
+    fn is_unaffected(&self, file: FileId, lapse: Instant) -> bool {
+        self.0.is_unaffected(file, lapse)
+    }
+
     fn lease_term(&self, volume: VolumeId) -> emberfs_types::LeaseTerm {
         self.0.lease_term(volume)
     }

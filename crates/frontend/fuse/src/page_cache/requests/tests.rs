@@ -24,6 +24,10 @@ impl CallbackView for Until {
         self.0
     }
 
+    fn is_unaffected(&self, _: FileId, _: Instant) -> bool {
+        false
+    }
+
     fn lease_term(&self, _: VolumeId) -> emberfs_types::LeaseTerm {
         emberfs_types::LeaseTerm::LONGEST
     }

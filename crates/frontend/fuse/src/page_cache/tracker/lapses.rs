@@ -1,7 +1,8 @@
 //! Each volume's deadline, and the restoring of its files' sizes once that has passed.
 //!
 //! From the deadline until its size has been restored, a file has *lapsed*. The kernel may then have an old
-//! size, so the [gate](crate::page_cache::gate) holds or refuses the calls that would use it.
+//! size, so the [gate](crate::page_cache::gate) holds or refuses the calls that would use it. A file without
+//! pages needs no restoring if the engine can tell that the outage has not affected it.
 
 use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
@@ -118,7 +119,13 @@ impl Tracker {
         }
     }
 
-    pub(super) fn extend_deadline(&mut self, volume: VolumeId, old: Instant, until: Instant) {
+    pub(super) fn extend_deadline(
+        &mut self,
+        volume: VolumeId,
+        old: Instant,
+        until: Instant,
+        is_unaffected: impl Fn(FileId) -> bool,
+    ) {
         let margin = self.lease_term(volume).scale(MARGIN);
         let new = Instant(until.0.saturating_sub(margin.as_nanos() as u64));
         let is_behind = |this: &mut Self| {
@@ -137,7 +144,8 @@ impl Tracker {
         // Read the clock only now: this process may have been frozen before it sent the command.
         if now() >= old {
             tracing::info!(%volume, "the kernel's cache has expired, and is being refreshed");
-            for (file, cached) in self.files.cached_in(volume) {
+            let doubted = self.files.cached_in(volume);
+            for (file, cached) in doubted.filter(|it| it.1.has_pages || !is_unaffected(it.0)) {
                 self.restores.waiting.insert(file);
                 cached.size_limit = None;
             }

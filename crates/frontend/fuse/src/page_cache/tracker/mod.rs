@@ -82,6 +82,8 @@ pub trait CallbackView {
     fn covers(&self, file: FileId) -> bool;
     /// Until when changes to a volume's files are sure to be reported.
     fn until(&self, volume: VolumeId) -> Instant;
+    /// Whether a file has had no change and no refresh since well before its deadline passed at `lapse`.
+    fn is_unaffected(&self, file: FileId, lapse: Instant) -> bool;
     /// How far ahead a renewal puts that time.
     fn lease_term(&self, volume: VolumeId) -> LeaseTerm;
 }
@@ -165,7 +167,8 @@ impl Tracker {
             self.round_at[shard.index()] =
                 self.round_at[shard.index()].min(now + term.scale(ROUND));
             for (volume, old) in deadlines {
-                self.extend_deadline(volume, old, callbacks.until(volume));
+                let is_unaffected = |file| callbacks.is_unaffected(file, old);
+                self.extend_deadline(volume, old, callbacks.until(volume), is_unaffected);
             }
             self.restore(awaited);
         }

@@ -60,12 +60,12 @@ fn a_deadline_that_waits_for_room_in_the_socket_puts_no_size_in_doubt() {
     let (file, hour) = (FileId::ROOT, Duration::from_hours(1));
     let old = now() + hour;
     let (mut tracker, invalidator) = with_full_socket(old);
-    tracker.extend_deadline(file.volume, old, old + hour);
+    tracker.extend_deadline(file.volume, old, old + hour, |_| false);
     assert!(!tracker.may_have_been_stale(file) && !tracker.may_be_stale(file));
     assert_eq!(tracker.deadlines[&file.volume], old);
 
     drain(&invalidator);
-    tracker.extend_deadline(file.volume, old, old + hour);
+    tracker.extend_deadline(file.volume, old, old + hour, |_| false);
     assert!(!tracker.may_have_been_stale(file) && !tracker.may_be_stale(file));
     assert_eq!(tracker.deadlines[&file.volume] + MARGIN, old + hour);
 }
@@ -75,7 +75,8 @@ fn a_deadline_that_waits_until_the_old_one_has_passed_puts_the_size_in_doubt() {
     let (file, old, hour) = (FileId::ROOT, now(), Duration::from_hours(1));
     let (mut tracker, invalidator) = with_full_socket(old);
     for _ in 0..2 {
-        tracker.extend_deadline(file.volume, tracker.deadlines[&file.volume], old + hour);
+        tracker
+            .extend_deadline(file.volume, tracker.deadlines[&file.volume], old + hour, |_| false);
         assert!(tracker.may_have_been_stale(file) && tracker.may_be_stale(file));
         drain(&invalidator);
     }
@@ -149,7 +150,7 @@ fn a_lookup_is_left_to_the_restore_only_if_raising_the_size_will_do() {
     let file = FileId::ROOT;
     assert!(looks_up_after_outage(4, |_| {}));
     assert!(looks_up_after_outage(9, |it| {
-        it.extend_deadline(file.volume, Instant::default(), Instant::NEVER);
+        it.extend_deadline(file.volume, Instant::default(), Instant::NEVER, |_| false);
         it.restore(&[]);
     }));
     assert!(looks_up_after_outage(9, |it| it.files.cached_mut(file).unwrap().has_pages = true));
