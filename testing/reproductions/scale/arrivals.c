@@ -135,7 +135,7 @@ static int spawn_one(const char *top, long volumes, long serial) {
 
 static int append_one(const char *top, long volumes, long serial) {
     long turn = serial / MAILERS;
-    return save(PATH("%s/v%ld/mail-%d", top, (serial + turn) % volumes, getpid()), turn % 509 < 32 ? O_TRUNC : O_APPEND);
+    return save(PATH("%s/v%ld/mail-%d", top, (serial + turn) % volumes, getpid()), serial % 17 == 0 ? O_TRUNC : O_APPEND);
 }
 
 static int pace(int work(const char *, long, long), long workers, const char *top, long volumes, long rate, long seconds) {

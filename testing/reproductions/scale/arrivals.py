@@ -33,7 +33,7 @@ class Cluster(rig.Dev):
         self.volume(*(f"v{number}" for number in range(volumes)))
 
     def freeze(self, node, seconds):
-        daemon = self.pids(node)["daemon"]
+        daemon = int(Path(f"dev/node/{node}/pid").read_text())
         os.kill(daemon, signal.SIGSTOP)
         time.sleep(seconds)
         os.kill(daemon, signal.SIGCONT)
