@@ -58,6 +58,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [A `fuseblk` mount, for `sync` and `syncfs`](fuseblk.md)
 - [Cyrus, and read-only shared mappings](cyrus.md)
 - [What routing a user costs](routing-users.md)
+- [Failing the mail service over with the files](mail-failover.md)
 - [What limits Dovecot's IMAP mix](dovecot-logins.md)
 - [Everyday loads, beside release 0.3 and ext4](everyday-loads.md)
 - [Containers](containers.md)
@@ -594,6 +595,9 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [OP13. `volume remove` in a new cluster buried the old cluster's backups](bugs/op13-remove-buries-backups.md)
 - [MA1, NL7. Postfix bounced accepted mail after a short fault, or at a quota](bugs/ma1-postfix-bounces.md)
 - [MA2. The example's routing bounced deliveries during a move](bugs/ma2-routing-loop.md)
+- [AS1. Behind a load balancer, no login was routed](bugs/as1-balancer-hides-routing.md)
+- [MF2. One stopped Dovecot locked its users out on every server](bugs/mf2-routing-ignores-the-mail-service.md)
+- [MF3. Connections outlasted the dead server that they had been passed to](bugs/mf3-session-outlasts-its-server.md)
 - [MA3. The manual's way to hand Postfix's mail to Dovecot bounced all of it](bugs/ma3-postfix-by-lmtp.md)
 - [EX1. Dovecot dropped a waiting `EXPUNGE` or `STORE`](bugs/ex1-expunge-is-dropped.md)
 - [NL1, NL5, NL6. The Cyrus example shared what must stay on one server](bugs/nl1-cyrus-shares-too-much.md)

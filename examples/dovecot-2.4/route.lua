@@ -7,6 +7,11 @@
 -- A home's path within that directory. It must agree with mail_home.
 local HOME = "%{user | md5 | hexlify | substr(0, 1)}/%{user}"
 
+-- The servers talk to each other in the clear, so a client that came by IMAPS goes on by IMAP.
+local PLAIN_PORTS = { ["993"] = "143", ["995"] = "110" }
+-- A load balancer may have come to a port of its own, which wants the PROXY protocol. These must not.
+local USUAL_PORTS = { imap = "143", pop3 = "110", lmtp = "24", sieve = "4190" }
+
 local settings, client
 
 function script_init(given)
@@ -32,18 +37,29 @@ local function address(node)
   end
 end
 
--- A user whom it cannot place is served here. So is a connection that another server has passed on:
--- in a move, two nodes can each name the other, and a delivery would go back and forth until it bounced.
-function auth_passdb_lookup(request)
-  local was_passed_on = request:var_expand("%{remote_ip} %{remote_port}")
-    ~= request:var_expand("%{real_remote_ip} %{real_remote_port}")
-  local node = not was_passed_on and primary(request:var_expand(HOME))
-  local elsewhere = node and node ~= settings.EMBERFS_NODE
-  local host = elsewhere and address(node)
+-- watch.py keeps this file in Dovecot's base_dir.
+local function is_down(host)
+  local file = io.open("emberfs-down")
+  if not file then return false end
+  local hosts = file:read("a")
+  file:close()
+  return ("\n" .. hosts):find("\n" .. host .. "\n", 1, true)
+end
+
+local function port_for(request)
+  local is_direct = request:var_expand("%{remote_ip} %{remote_port}")
+    == request:var_expand("%{real_remote_ip} %{real_remote_port}")
   local port = request:var_expand("%{real_local_port}")
-  -- The servers talk to each other in the clear, so a client that came by IMAPS goes on by IMAP.
-  local fields = host and { proxy = "y", host = host, port = ({ ["993"] = "143", ["995"] = "110" })[port] or port }
-  if not fields then return dovecot.auth.PASSDB_RESULT_NEXT end
-  fields.noauthenticate = "y"
+  return not is_direct and USUAL_PORTS[request:var_expand("%{protocol}")] or PLAIN_PORTS[port] or port
+end
+
+-- A user whom it cannot place is served here, and so is one whose server does not answer. So is a connection that another
+-- server has passed on: in a move, two nodes can each name the other, and a delivery would go back and forth until it bounced.
+function auth_passdb_lookup(request)
+  local was_passed_on = request:var_expand("%{passdb:forward_emberfs | default}") == "1"
+  local node = not was_passed_on and primary(request:var_expand(HOME))
+  local host = node and node ~= settings.EMBERFS_NODE and address(node)
+  if not host or is_down(host) then return dovecot.auth.PASSDB_RESULT_NEXT end
+  local fields = { proxy = "y", forward_emberfs = "1", host = host, port = port_for(request), noauthenticate = "y" }
   return dovecot.auth.PASSDB_RESULT_OK, fields
 end

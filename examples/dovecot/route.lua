@@ -8,6 +8,8 @@
 
 -- The servers talk to each other in the clear, so a client that came by IMAPS or POP3S goes on without TLS.
 local PLAIN_PORTS = { ["993"] = "143", ["995"] = "110" }
+-- A load balancer may have come to a port of its own, which wants the PROXY protocol. These must not.
+local USUAL_PORTS = { imap = "143", pop3 = "110", lmtp = "24", sieve = "4190" }
 
 local client
 -- The last answer for each directory of homes, and the homes that are volumes of their own.
@@ -44,13 +46,28 @@ local function address(node)
   return ("," .. hosts):match("[,%s]" .. node .. "%s*=%s*([^,%s]+)")
 end
 
--- A user whom it cannot place is served here. So is a connection that another server has passed on:
--- in a move, two nodes can each name the other, and a delivery would go back and forth until it bounced.
+-- watch.py keeps this file in Dovecot's base_dir.
+local function is_down(host)
+  local file = io.open("emberfs-down")
+  if not file then return false end
+  local hosts = file:read("a")
+  file:close()
+  return ("\n" .. hosts):find("\n" .. host .. "\n", 1, true)
+end
+
+local function port_for(request)
+  local is_direct = request:var_expand("%{rip} %{rport}") == request:var_expand("%{real_rip} %{real_rport}")
+  local port = request:var_expand("%{real_lport}")
+  return not is_direct and USUAL_PORTS[request.service] or PLAIN_PORTS[port] or port
+end
+
+-- A user whom it cannot place is served here, and so is one whose server does not answer. So is a connection that another
+-- server has passed on: in a move, two nodes can each name the other, and a delivery would go back and forth until it bounced.
 function auth_passdb_lookup(request)
-  local was_passed_on = request:var_expand("%{rip} %{rport}") ~= request:var_expand("%{real_rip} %{real_rport}")
+  local was_passed_on = request:var_expand("%{passdb:forward_emberfs}") == "1"
   local node = not was_passed_on and primary(request)
   local host = node and node ~= os.getenv("EMBERFS_NODE") and address(node)
-  local port = request:var_expand("%{real_lport}")
-  local fields = host and ("proxy=y host=%s port=%s"):format(host, PLAIN_PORTS[port] or port)
-  return dovecot.auth.PASSDB_RESULT_NEXT, fields or ""
+  if not host or is_down(host) then return dovecot.auth.PASSDB_RESULT_NEXT, "" end
+  local fields = ("proxy=y forward_emberfs=1 host=%s port=%s"):format(host, port_for(request))
+  return dovecot.auth.PASSDB_RESULT_NEXT, fields
 end

@@ -17,12 +17,14 @@ use crate::server::{Server, mail_owner};
 const PROGRAM: &str = "/usr/sbin/dovecot";
 /// Where the examples expect to be.
 const HOME: &str = "/etc/dovecot";
+/// The ports that they expect to use.
+const WATCHED: &str = "watch.py 143 110 24 4190";
 
 macro_rules! examples {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../../../examples/dovecot/", $name)))),*] };
 }
-const EXAMPLES: [(&str, &str); 6] =
-    examples!("dovecot.conf", "maildir.conf", "mdbox.conf", "routing.conf", "route.lua", "on-move");
+const EXAMPLES: [(&str, &str); 7] =
+    examples!("dovecot.conf", "maildir.conf", "mdbox.conf", "routing.conf", "route.lua", "watch.py", "on-move");
 
 /// How Dovecot stores mail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -118,8 +120,10 @@ impl Dovecot {
         let Settings { dir, imap, lmtp, .. } = settings;
         ensure!(Path::new(PROGRAM).exists(), "Dovecot is not installed; `make demo` installs it");
         fs::create_dir_all(dir)?;
+        let ports = format!("watch.py {} {}", imap.port(), lmtp.port());
         for (name, text) in EXAMPLES {
-            fs::write(dir.join(name), text.replace(HOME, &dir.to_string_lossy()))?;
+            let text = text.replace(HOME, &dir.to_string_lossy()).replace(WATCHED, &ports);
+            fs::write(dir.join(name), text)?;
         }
         fs::write(dir.join("site.conf"), site(settings) + &accounts(settings.switches_user)?)?;
         let mut command = Command::new("env");

@@ -1,0 +1,171 @@
+"""Watches the other servers' Dovecots for route.lua, and ends the connections with one that has died.
+
+Dovecot runs this as a service: see routing.conf. The arguments are the ports on which the servers pass
+connections to each other, IMAP's first. EMBERFS_NODE and EMBERFS_HOSTS are as for route.lua.
+
+It keeps one IMAP connection to each server, without logging in, and sends a NOOP every second. A server that
+does not answer is listed in the file emberfs-down in Dovecot's base_dir, and its users are then served here.
+A server that has lost its power resets no connection, so this resets them with `ss`, and the clients reconnect.
+
+Silence is counted in rounds, and only while this server's own Dovecot answers. So neither a pause of this machine
+nor a wrong port makes the others look dead.
+"""
+
+import contextlib
+import fcntl
+import itertools
+import os
+import re
+import resource
+import select
+import socket
+import struct
+import subprocess
+import sys
+import termios
+from pathlib import Path
+
+ROUND_MS = 1000
+# After this many rounds without an answer, a server gets no new connections.
+DOWN_AFTER = 2
+# Its connections are ended once its kernel has acknowledged nothing for this long, which is about a takeover.
+DEAD_AFTER = 3
+# Or once its Dovecot has been silent for this long. One that is only busy must not lose its clients.
+HUNG_AFTER = 15
+# They are ended again for so many rounds, for those that were begun just then.
+ENDING_ROUNDS = 3
+# A Dovecot that was told to stop answers old connections for 30 s more, so they are renewed after this many rounds.
+# Dovecot logs each, so with over 100 servers it is once in a round for every ten of them.
+RENEW_AFTER = 10
+
+DOWN_FILE = Path("emberfs-down")
+# A service reports to Dovecot's master through this descriptor, which the master closes at a stop or a reload.
+MASTER = 5
+
+
+class Server:
+    def __init__(self, address: str, port: int) -> None:
+        self.address, self.port = address, port
+        # Rounds without an answer, without an acknowledgement, and with neither an answer nor a refusal.
+        self.unanswered = self.unacknowledged = self.ignored = 0
+        self.link = self.connect()
+
+    def connect(self) -> socket.socket:
+        link = socket.socket(socket.AF_INET6 if ":" in self.address else socket.AF_INET)
+        link.setblocking(False)
+        # It is under way, or the next round finds that it has failed.
+        with contextlib.suppress(OSError):
+            link.connect((self.address, self.port))
+        return link
+
+    def reconnect(self) -> None:
+        self.link.close()
+        self.link = self.connect()
+
+    def ask(self, counts_silence: bool) -> None:
+        """Takes the answer to the last round's question, and asks again."""
+        self.unanswered += counts_silence
+        self.unacknowledged += counts_silence
+        self.ignored += counts_silence
+        try:
+            (queued,) = struct.unpack("i", fcntl.ioctl(self.link, termios.TIOCOUTQ, bytes(4)))
+            self.take_answer()
+            # This fails while the connection is still being made.
+            self.link.send(b"w NOOP\r\n")
+            if not queued:
+                self.unacknowledged = 0
+        except BlockingIOError:
+            pass
+        except (ConnectionRefusedError, ConnectionResetError):
+            self.unacknowledged = self.ignored = 0
+            self.reconnect()
+        except OSError:
+            self.reconnect()
+        # TCP backs off, and would find a server that has returned only minutes later.
+        if self.unacknowledged > ENDING_ROUNDS + DEAD_AFTER and self.unacknowledged % 2 == 0:
+            self.reconnect()
+
+    def take_answer(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            reply = self.link.recv(65536)
+            if not reply:
+                raise ConnectionResetError
+            if re.search(rb"(?m)^(w OK|\* OK \[)", reply):
+                self.unanswered = self.ignored = 0
+
+
+def log(text: str) -> None:
+    """The first two bytes have Dovecot log the line as information, and not as an error."""
+    print(f"\x01\x02{os.getpid()} {text}", file=sys.stderr, flush=True)
+
+
+def read_hosts() -> dict[str, str]:
+    hosts = os.environ["EMBERFS_HOSTS"]
+    if hosts.startswith("/"):
+        hosts = re.sub(r"#.*|[\"']", "", Path(hosts).read_text("utf-8-sig", "replace"))
+    return dict(re.findall(r"(\d+)\s*=\s*([^,\s]+)", hosts))
+
+
+def end_connections(servers: list[Server], ports: list[int], ends: list[str]) -> None:
+    """Resets the connections with some servers that have a mail port at one of these ends, and those being made."""
+    if not servers:
+        return
+    hosts = " or ".join(f"dst [{it.address}]" if ":" in it.address else f"dst {it.address}" for it in servers)
+    services = " or ".join(f"{end} = :{port}" for end in ends for port in ports)
+    command = ["ss", "--kill", "--tcp", "--numeric", "state", "connected", f"( {hosts} ) and ( {services} )"]
+    subprocess.run(command, stdout=subprocess.DEVNULL, check=False)
+
+
+def publish(down: set[str]) -> None:
+    draft = DOWN_FILE.with_suffix(".new")
+    draft.write_text("".join(f"{address}\n" for address in sorted(down)))
+    draft.chmod(0o644)
+    draft.replace(DOWN_FILE)
+
+
+def watch(ports: list[int], master: "select.poll") -> None:
+    servers: dict[str, Server] = {}
+    down: set[str] = set()
+    publish(down)
+    for rounds in itertools.count(1):
+        if master.poll(ROUND_MS):
+            return
+        hosts = read_hosts()
+        servers = {address: servers.get(address) or Server(address, ports[0]) for address in hosts.values()}
+        own = servers.get(hosts.get(os.environ["EMBERFS_NODE"], ""))
+        if own is None or len(servers) == 1:
+            continue
+        own.ask(counts_silence=True)
+        if own.unanswered == HUNG_AFTER:
+            log(f"{own.address} does not answer on port {own.port}, so no server is watched")
+        others = [server for server in servers.values() if server is not own]
+        for server in others:
+            server.ask(counts_silence=own.unanswered == 0)
+        if rounds % max(RENEW_AFTER, len(servers) // RENEW_AFTER) == 0:
+            for server in others:
+                if server.unanswered == 0:
+                    server.reconnect()
+        now_down = {server.address for server in others if server.unanswered >= DOWN_AFTER}
+        for address in sorted(now_down ^ down):
+            log(f"{address} does not answer, so its users are served here" if address in now_down else f"{address} is back")
+        if now_down != down:
+            publish(down := now_down)
+        if own.unanswered == 0:
+            dead = [it for it in others if 0 <= it.unacknowledged - DEAD_AFTER < ENDING_ROUNDS]
+            end_connections(dead, ports, ["dport", "sport"])
+            # Its machine lives, so a mail server or a balancer there keeps its connections to this one.
+            hung = [it for it in others if 0 <= it.ignored - HUNG_AFTER < ENDING_ROUNDS]
+            end_connections(hung, ports, ["dport"])
+
+
+def main() -> None:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    # The master kills a service that has not reported its pid, its generation and its room for clients.
+    os.write(MASTER, struct.pack("iII", os.getpid(), int(os.environ["GENERATION"]), 1))
+    master = select.poll()
+    master.register(MASTER, select.POLLERR)
+    watch([int(port) for port in sys.argv[1:]], master)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,46 @@
+# Failing the mail service over with the files
+
+## The problem
+
+An operator's trial of 44dbb9e9 on six servers found that the files failed over in 3 s, and the mail service did not.
+
+| | what happened |
+| --- | --- |
+| [AS1](bugs/as1-balancer-hides-routing.md) | Behind a load balancer no login was routed. |
+| [MF2](bugs/mf2-routing-ignores-the-mail-service.md) | One stopped Dovecot locked its volumes' users out on every server. |
+| [MF3](bugs/mf3-session-outlasts-its-server.md) | Connections that had been passed to a server which lost its power hung for 30 s or more. |
+
+The last two have one cause: no server knew whether another's Dovecot was alive. Dovecot's proxy has no fallback, and sends nothing on an idle connection.
+
+## The options
+
+| option | why, or why not |
+| --- | --- |
+| Each node checks its own Dovecot, and cordons itself. | Routing would follow by itself, at full speed. But it needs etcd and a healthy copy elsewhere, a restart of all Dovecots would shuffle every volume, and a dead server reports nothing. |
+| Every server follows `emberfs events`, and ends its connections to a node that has lost a volume. | Every node would watch every volume. When a site of the target is lost, that is about five million events from etcd, just as the takeovers need it. |
+| `route.lua` probes the server at each login, over HTTP. | Dovecot's Lua has no other sockets, so it needs an extra listener, which says nothing about the login processes. It also ends no connection. |
+| Short proxy timeouts. | They do not cover a client in IDLE. For LMTP they would cut off deliveries that are only waiting for a takeover. |
+| TCP keepalives. | Dovecot has no setting for them on its proxy's connections. |
+| **Each Dovecot runs a watcher, which asks all the others.** | It needs neither etcd nor the node, and it sees what a client would. |
+
+The watcher is a Dovecot service, so that it starts, reloads and stops with Dovecot, and needs no unit. For that it writes one status message to the master, whose format is not documented. It is the same in 2.3.19 and 2.4.1.
+With 1,200 addresses on loopback, the watcher took 2.3% of a core, and the `imap-login` that answered it 2.7%.
+
+A false alarm costs only speed if it redirects new connections, but ending a busy server's connections would add a storm of logins to its load. So the watcher tells a silent kernel from a silent Dovecot, by whether its last `NOOP` was acknowledged.
+It ends connections after 3 rounds in the first case, and 15 in the second.
+
+`emberfs node cordon` is for what the watcher cannot see, and for planned work. It is a flag beside the node's state, and not a fourth state, so that a drain and its undoing leave it alone. Only the planner, the leveler and `rebalance` read it.
+Elections do not, since a cordon must never keep a volume down.
+
+## As clients see it
+
+Case MF3b cuts the power and the link of the server that leads twelve users, each of whom has a client that comes in by another server. Four wait in IDLE, four log in and four deliver, about ten times a second.
+The last was served again 3.1 to 3.6 s after the cut, in five runs with Dovecot 2.3.19, and after 3.4 s in one with 2.4.1. With the old examples none was within 25 s.
+That is a light load on one shared machine. Nobody has measured the storm of 10,000 clients that a real server's loss would bring.
+
+## What went wrong on the way
+
+- The first watcher sent its question and then read. On a fast link it got the answer at once, and so found none in the next round. It then took its own Dovecot for silent, and stopped counting: recovery took up to 6.8 s.
+- After `doveadm stop`, a login process goes on answering old connections for 30 s, although the port is closed. So the watcher renews its connections.
+- It first reset the connections *from* a hung Dovecot's machine too, which would have cut off a Postfix or a balancer there.
+- The test for a stopped Dovecot passed with the old examples. Its pattern had matched no process.
