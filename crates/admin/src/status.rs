@@ -47,6 +47,9 @@ pub struct Status {
     /// Whether the map has the node as forgotten.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_forgotten: bool,
+    /// Whether the map has the node as cordoned.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cordoned: bool,
     /// Why the node does without its copies, if it does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub absence: Option<String>,

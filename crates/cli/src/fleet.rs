@@ -19,7 +19,7 @@ use serde::Serialize;
 use crate::cluster::{Cluster, store_member};
 use crate::status::or_only_mount;
 use crate::survey::Survey;
-use crate::{node_id, print};
+use crate::{cordon, node_id, print};
 
 const POLL: Duration = Duration::from_millis(250);
 const SURVEY_EVERY: Duration = Duration::from_secs(2);
@@ -46,6 +46,13 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Have a node hand over the volumes that it leads, and keep its copies
+    ///
+    /// Users who are routed to their primary then leave its server, and its /readyz gives 503. It still takes
+    /// over a volume in a fault, and hands that on once another copy can lead.
+    Cordon(Subject),
+    /// Allow a cordoned node to lead volumes again. Then run `emberfs rebalance` to give it some
+    Uncordon(Subject),
     /// Move every copy off a node, whether it is up or down, and place no new copies on it
     Drain {
         #[command(flatten)]
@@ -116,6 +123,12 @@ impl Node {
             Some(Command::List { mount, json }) => {
                 list(&Cluster::for_reading(&or_only_mount(mount.as_deref())?)?, json)
             }
+            Some(Command::Cordon(Subject { node, mount, dry_run })) => {
+                cordon::cordon(&or_only_mount(mount.as_deref())?, node, dry_run)
+            }
+            Some(Command::Uncordon(Subject { node, mount, dry_run })) => {
+                cordon::uncordon(&or_only_mount(mount.as_deref())?, node, dry_run)
+            }
             Some(Command::Drain { subject, undo: true }) => subject.set(MemberState::Active, true),
             Some(Command::Drain { subject, .. }) => subject.set(MemberState::Draining, true),
             Some(Command::Forget { subject, abandon_copies }) => {
@@ -149,7 +162,10 @@ fn list(cluster: &Cluster, json: bool) -> Result<()> {
     for Shown { member, up, group, leads, holds } in rows.values() {
         let Member { node, address, rack, site, state, is_given_up, .. } = member;
         let (site, rack) = (column(site.as_deref().unwrap_or("-")), rack.as_deref().unwrap_or("-"));
-        let state = format!("{state:?}").to_lowercase();
+        let state = match state {
+            MemberState::Active if member.is_cordoned => "cordoned".into(),
+            _ => format!("{state:?}").to_lowercase(),
+        };
         let state = match up {
             Some(false) if *is_given_up => "given-up,DOWN".into(),
             Some(false) => state + ",DOWN",

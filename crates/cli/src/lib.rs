@@ -15,6 +15,7 @@ mod cluster;
 pub mod cluster_spec;
 mod cluster_status;
 mod containers;
+mod cordon;
 mod disk;
 mod doctor;
 mod dovecot;
@@ -137,7 +138,7 @@ enum Command {
     /// Revoke or reload certificates, and rotate the certificate authority
     #[command(subcommand)]
     Keys(keys::Command),
-    /// Run a node on this server; or list, drain or forget nodes
+    /// Run a node on this server; or list, cordon, drain or forget nodes
     Node(fleet::Node),
     /// Spread the volumes evenly over the nodes, racks and sites
     Rebalance(fleet::Rebalance),

@@ -232,6 +232,12 @@ impl Report {
             self.node.failed_fsyncs,
             p99.unwrap_or_default(),
         );
+        if self.node.is_cordoned {
+            let _ = writeln!(
+                text,
+                "cordon   it leads no volume that another node can, until `emberfs node uncordon {node}`"
+            );
+        }
         let _ = writeln!(text, "backup   {}", self.backups());
         if let Some(disks) = crate::disk::summary(&self.node.slow_disks) {
             let _ = writeln!(text, "cold     {disks}");

@@ -23,8 +23,15 @@ const WATCHED: &str = "watch.py 143 110 24 4190";
 macro_rules! examples {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../../../examples/dovecot/", $name)))),*] };
 }
-const EXAMPLES: [(&str, &str); 7] =
-    examples!("dovecot.conf", "maildir.conf", "mdbox.conf", "routing.conf", "route.lua", "watch.py", "on-move");
+const EXAMPLES: [(&str, &str); 7] = examples!(
+    "dovecot.conf",
+    "maildir.conf",
+    "mdbox.conf",
+    "routing.conf",
+    "route.lua",
+    "watch.py",
+    "on-move"
+);
 
 /// How Dovecot stores mail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind, Write};
+use std::net::TcpStream;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -119,6 +120,48 @@ fn volumes_are_moved_drained_and_rebalanced_under_load_and_no_call_fails() {
         operated.unwrap();
     });
     assert_populated(&cluster, VOLUMES, 6);
+}
+
+#[test]
+fn a_cordoned_node_keeps_its_copies_and_leads_only_when_no_other_can() {
+    let cluster = racked(3).start().unwrap();
+    populate(&cluster, 5, "--primary=1");
+    let led_by = |node| Some(volumes(&cluster, 1)?.iter().filter(|it| it.primary == node).count());
+    let readiness = || {
+        let mut link = TcpStream::connect(cluster.http(1).unwrap()).unwrap();
+        link.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").unwrap();
+        io::read_to_string(link).unwrap()
+    };
+    assert!(run(&cluster, "node cordon 1 @2 --dry-run").unwrap().contains("Would hand over /4"));
+    assert!(run(&cluster, "node cordon 9 @2").unwrap_err().contains("there is no node 9"));
+    assert!(readiness().ends_with("ok\n"));
+
+    run(&cluster, "node cordon 1 @2").unwrap();
+    assert!(readiness().contains(" 503 ") && readiness().ends_with("cordoned.\n"));
+    assert!(run(&cluster, "node list @2").unwrap().contains("1     cordoned"));
+    for line in ["volume move @1/0 --to=1", "volume create --primary=1 @1/new"] {
+        assert!(run(&cluster, line).unwrap_err().contains("is cordoned"), "{line}");
+    }
+    cluster.wait_until_healthy().unwrap();
+    run(&cluster, "rebalance @1").unwrap();
+    assert_eq!([1, 2, 3].map(led_by), [0, 3, 3].map(Some));
+    assert!(volumes(&cluster, 1).unwrap().iter().all(|it| it.copies().any(|node| node == 1)));
+
+    run(&cluster, "node cordon 3 @2").unwrap();
+    assert!(run(&cluster, "node cordon 2 @2").unwrap_err().contains("cordoned or drained"));
+    cluster.wait_until_healthy().unwrap();
+    cluster.kill(2).unwrap();
+    assert_populated(&cluster, 5, 1);
+    cluster.start(2).unwrap();
+    wait_for("node 2 to lead all again", || led_by(2).filter(|&it| it == 6)).unwrap();
+
+    for node in [1, 3] {
+        run(&cluster, &format!("node uncordon {node} @2")).unwrap();
+    }
+    wait_for("node 1 to be ready", || readiness().ends_with("ok\n").then_some(())).unwrap();
+    cluster.wait_until_healthy().unwrap();
+    run(&cluster, "rebalance @1").unwrap();
+    assert_eq!([1, 2, 3].map(led_by), [Some(2); 3]);
 }
 
 #[test]

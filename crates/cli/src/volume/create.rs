@@ -273,8 +273,13 @@ impl Create {
         known: &KnownVolumes,
     ) -> Result<Vec<NodeId>> {
         let count = |tally: &BTreeMap<_, usize>, node| tally.get(&node).copied().unwrap_or(0);
-        let idlest = || fleet.active().min_by_key(|&node| count(&known.led, node));
-        let primary = if self.spread { idlest() } else { self.primary };
+        let idlest = || fleet.leaders().min_by_key(|&node| count(&known.led, node));
+        if let Some(node) = self.primary.filter(|&it| fleet.is_cordoned(it)) {
+            bail!("node {node} is cordoned; run `emberfs node uncordon {node}` first");
+        }
+        let spreads =
+            self.spread || (self.replicas.is_empty() && fleet.is_cordoned(cluster.config.node));
+        let primary = self.primary.or_else(|| idlest().filter(|_| spreads));
         let primary = primary.unwrap_or(cluster.config.node);
         let copies = if self.replicas.is_empty() {
             fleet.place(known.next, primary, |node| count(&known.held, node)).unwrap_or_default()

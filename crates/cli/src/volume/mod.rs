@@ -156,6 +156,7 @@ pub fn hand_over(paths: &[PathBuf], to: NodeId, is_dry_run: bool) -> Result<()> 
     let cluster = Cluster::behind(&paths[0])?;
     let fleet = cluster.fleet()?;
     ensure!(fleet.is_active(to), "there is no active node {to}: see `emberfs node list`");
+    ensure!(fleet.may_lead(to), "node {to} is cordoned; run `emberfs node uncordon {to}` first");
     let mut moves = BTreeMap::new();
     for path in paths {
         let placement = cluster.placement(volume_of(&links::follow_existing(path)?)?.volume)?;

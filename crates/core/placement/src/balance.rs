@@ -79,10 +79,10 @@ impl Counts {
     }
 }
 
-/// The moves after which the active nodes lead equal shares to within one, and the replicas are in
+/// The moves after which the nodes that may lead have equal shares to within one, and the replicas are in
 /// the sites, racks and groups that they should be, evenly. Once they are made, it asks for no more.
 pub fn rebalance(fleet: &Fleet, placements: &[Placement]) -> Vec<Target> {
-    if fleet.active().count() < COPIES {
+    if fleet.active().count() < COPIES || fleet.leaders().next().is_none() {
         return Vec::new();
     }
     let placements: Vec<_> = placements.iter().filter(|found| !found.is_removed()).collect();
@@ -103,20 +103,20 @@ fn spread_primaries(fleet: &Fleet, placements: &[&Placement]) -> Vec<NodeId> {
     for &node in &primaries {
         led.add(node);
     }
-    let nodes = fleet.active().count();
+    let nodes = fleet.leaders().count();
     let (least, most) = (placements.len() / nodes, placements.len().div_ceil(nodes));
     // Those that lead too many give to those that lead too few, and then to any with room; last,
     // those that can spare one. A replica is tried first, since it needs nothing copied.
     for (keeps, wants) in [(most, least), (most, most), (least, least)] {
         for is_copying in [false, true] {
             for (primary, placement) in primaries.iter_mut().zip(placements) {
-                if fleet.is_active(*primary) && led.of(*primary) <= keeps {
+                if fleet.may_lead(*primary) && led.of(*primary) <= keeps {
                     continue;
                 }
-                let is_short = |node: &NodeId| fleet.is_active(*node) && led.of(*node) < wants;
+                let is_short = |node: &NodeId| fleet.may_lead(*node) && led.of(*node) < wants;
                 let replica = placement.copies.iter().copied().filter(is_short);
                 let successor = replica.min_by_key(|&node| led.of(node)).or_else(|| {
-                    let anyone = fleet.active().take_while(|_| is_copying).filter(is_short);
+                    let anyone = fleet.leaders().take_while(|_| is_copying).filter(is_short);
                     anyone.min_by_key(|&node| fleet.group(node) != fleet.group(*primary))
                 });
                 if let Some(successor) = successor {

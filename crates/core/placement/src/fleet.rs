@@ -41,6 +41,7 @@ struct Location {
     group: usize,
     state: MemberState,
     is_given_up: bool,
+    is_cordoned: bool,
 }
 
 impl Fleet {
@@ -56,7 +57,7 @@ impl Fleet {
         let (mut fleet, mut sites, mut racks) = (Self::default(), BTreeMap::new(), BTreeMap::new());
         // How many nodes each group has of a site, and of a rack.
         let (mut of_site, mut of_rack) = (BTreeMap::new(), BTreeMap::new());
-        for &Member { node, ref site, ref rack, state, is_given_up, .. } in members {
+        for &Member { node, ref site, ref rack, state, is_given_up, is_cordoned, .. } in members {
             let site = site.as_ref().filter(|_| has_sites);
             let site = site.map(|name| *sites.entry(name).or_insert(node));
             let rack = rack.as_ref().map_or(node, |it| *racks.entry((site, it)).or_insert(node));
@@ -75,7 +76,9 @@ impl Fleet {
                 let active = fleet.sites.entry(site).or_default();
                 active.extend((state == MemberState::Active).then_some(node));
             }
-            fleet.locations.insert(node, Location { site, rack, group, state, is_given_up });
+            fleet
+                .locations
+                .insert(node, Location { site, rack, group, state, is_given_up, is_cordoned });
         }
         fleet
     }
@@ -100,6 +103,21 @@ impl Fleet {
     /// Whether a node may be given copies.
     pub fn is_active(&self, node: NodeId) -> bool {
         self.state(node) == Some(MemberState::Active)
+    }
+
+    /// Whether the operator wants a node to lead no volume.
+    pub fn is_cordoned(&self, node: NodeId) -> bool {
+        self.locations.get(&node).is_some_and(|location| location.is_cordoned)
+    }
+
+    /// Whether a node may be given volumes to lead.
+    pub fn may_lead(&self, node: NodeId) -> bool {
+        self.is_active(node) && !self.is_cordoned(node)
+    }
+
+    /// The nodes that may be given volumes to lead.
+    pub fn leaders(&self) -> impl Iterator<Item = NodeId> {
+        self.active().filter(|&node| !self.is_cordoned(node))
     }
 
     /// The nodes that may be given copies.

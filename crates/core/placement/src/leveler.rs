@@ -68,7 +68,7 @@ impl Leveler {
         copies: &[VolumeStatus],
     ) -> Option<(NodeId, u32)> {
         self.led.clear();
-        if !fleet.has_sites() || !fleet.is_active(self.node) {
+        if !fleet.has_sites() || !fleet.may_lead(self.node) {
             return None;
         }
         self.observe(fleet, copies);
@@ -98,7 +98,7 @@ impl Leveler {
         self.led.extend(led.into_iter().map(|copy| {
             let is_free = copy.joining.is_none() && copy.waiting_for.is_none();
             let replicas = copy.replicas.iter().filter(|it| !it.thin).map(|it| it.node);
-            let successors = replicas.filter(|&node| is_free && fleet.is_active(node)).collect();
+            let successors = replicas.filter(|&node| is_free && fleet.may_lead(node)).collect();
             Led { volume: copy.volume, is_taken_over: copy.is_taken_over, successors }
         }));
     }

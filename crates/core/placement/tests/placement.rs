@@ -218,6 +218,28 @@ fn a_rebuild_is_cancelled_once_the_old_copy_is_back_and_has_caught_up() {
 }
 
 #[test]
+fn a_cordoned_node_hands_over_to_one_that_is_not_and_keeps_its_copies() {
+    let decide = |cordoned: &[usize], state| {
+        let mut nodes = members(8, 2);
+        for &node in cordoned {
+            nodes[node - 1].is_cordoned = true;
+        }
+        nodes[0].state = state;
+        let (fleet, copies) = (Fleet::new(&nodes), [led(0, [3, 5])]);
+        let mut planner = Planner::new(NodeId(1), GRACE);
+        planner.decide(Instant(0), &fleet, &copies);
+        planner.decide(Instant(0) + GRACE, &fleet, &copies)
+    };
+    let handover = |to| Order::Step(VolumeId(0), Step::HandOver(NodeId(to)));
+    assert_eq!(decide(&[1, 3], MemberState::Active), [handover(5)]);
+    assert_eq!(decide(&[1, 5], MemberState::Active), [handover(3)]);
+    assert_eq!(decide(&[1, 3, 5], MemberState::Active), []);
+    assert_eq!(decide(&[3, 5], MemberState::Active), []);
+    let drained = decide(&[3, 5], MemberState::Draining);
+    assert!(drained == [handover(3)] || drained == [handover(5)], "{drained:?}");
+}
+
+#[test]
 fn a_rebuild_is_cancelled_if_its_new_node_is_drained() {
     let (mut nodes, mut planner) = (members(8, 2), Planner::new(NodeId(1), GRACE));
     let mut copies = [led(0, [-3, 5])];

@@ -121,7 +121,11 @@ impl Planner {
         let mut staying = Vec::new();
         for copy in led.iter().filter(|copy| copy.handing_to.or(copy.joining).is_none()) {
             let is_leaving = is_unwanted(fleet, self.node);
-            match successor(copy, |node| is_leaving && fleet.is_active(node)) {
+            let gives_way = is_leaving || fleet.is_cordoned(self.node);
+            // A drain must end, so it may pass a volume through a node that is cordoned.
+            match successor(copy, |node| gives_way && fleet.may_lead(node))
+                .or_else(|| successor(copy, |node| is_leaving && fleet.is_active(node)))
+            {
                 Some(successor) => orders.push(Order::Step(copy.volume, Step::HandOver(successor))),
                 None => staying.push(*copy),
             }

@@ -194,6 +194,7 @@ impl Coordinator {
             map_down: self.map.is_down_or_late() || self.map.refuses_writes(),
             lacks_gate: false,
             is_forgotten: self.members.is_forgotten(self.about.config.node),
+            is_cordoned: self.members.is_cordoned(self.about.config.node),
             confirm_within: self.about.config.confirm_within(),
             is_unmounted: emberfs_admin::mounts::leads_to(&self.about.config.mount, &runtime_dir)
                 .is_ok_and(|it| !it),

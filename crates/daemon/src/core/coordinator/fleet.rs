@@ -61,6 +61,10 @@ impl Members {
         self.fleet.state(node) == Some(MemberState::Forgotten)
     }
 
+    pub fn is_cordoned(&self, node: NodeId) -> bool {
+        self.fleet.is_cordoned(node)
+    }
+
     /// The nodes that the map has as given up, as far as this one has heard.
     pub fn given_up(&self) -> Vec<NodeId> {
         self.by_node.values().filter(|it| it.is_given_up).map(|it| it.node).collect()
