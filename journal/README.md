@@ -55,6 +55,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [The tail of an append on the bare mount](bare-mount-tail.md)
 - [Keeping the kernel's memory true](watches.md)
 - [inotify across machines](inotify.md)
+- [Who ends the mount of a node that is killed](holder.md)
 - [A `fuseblk` mount, for `sync` and `syncfs`](fuseblk.md)
 - [Cyrus, and read-only shared mappings](cyrus.md)
 - [What routing a user costs](routing-users.md)

@@ -14,7 +14,7 @@ The supervisor ended the mount before it killed the programs in `fail_stop`. The
 
 The supervisor also kills them before it ends the mount. And the library kills its own process if a call gives one of those errors and the mount is found dead.
 A program without the library, or one that has never reached the node, still sees the errors of a node that was killed whole.
-So do calls that pass no hook, such as `fflush`, and reads that the gate fails with `EPERM` (BF6, open).
+So do calls that pass no hook, such as `fflush`, and reads that the gate fails with `EPERM` (BF6, [since fixed](../holder.md)).
 Only the kernel can kill a program once the node is gone. We tried that in a prototype outside the library: each writer connected to the supervisor, and set `O_ASYNC` on that socket with `SIGKILL` as its signal.
 In six kills of the whole node, in both orders, all 24 writers ended by that signal. It is not in the product, for these reasons:
 

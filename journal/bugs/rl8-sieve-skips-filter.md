@@ -17,7 +17,7 @@ With the example's `lmtp_rcpt_check_quota = yes`, Dovecot looks at the inbox bef
 ## What remains
 
 The node can stop after that look, and start just after Sieve's (RL8b). `dovecot-lda` has no such look. A stopped node has no process that could change the error, and a closed directory can give only `EACCES` or `ENOENT`, which Sieve also takes for final.
-A starting node would have to kill every idle worker.
+A starting node would have to kill every idle worker. We had overlooked that [a disconnected mount needs no process](../holder.md#rl8b-needed-no-process).
 
 ## Cost
 
@@ -25,4 +25,4 @@ Each delivery opens the inbox once more. We did not measure that.
 
 ## Test
 
-Case RL8a, which fails without the setting, and `sieve_filter_is_protected…`. Case RL8b shows what remains.
+Case RL8a, which fails without the setting, and `sieve_filter_is_protected…`. Case RL8c shows what remains.

@@ -51,4 +51,4 @@ Eight threads now enter the mount once each, and stop after a second. The watche
 **BM4.** `inotify_add_watch` also gave `ESTALE` for a file below a substitute, because a step of a path makes the same request as the final check. The kernel's stack tells them apart, and `a_watch_that_would_hear_nothing…` now also watches such a file.
 The directory itself is refused for as long as another process renames without a pause. We kept that, since the watch would hear nothing.
 
-The promise is an event or a rescan, and `IN_IGNORED` is neither. That remainder stays open as SH6f.
+The promise is an event or a rescan, and `IN_IGNORED` is neither. That remainder was SH6f, and [the holder](../holder.md) has fixed it for a node that is killed.

@@ -1,13 +1,13 @@
 # TC5, TC6 and TC8. An aborted change, a distant takeover, and a late freeze
 
-Found by the independent test of the core at 447e5fa2. All three are open, and each has the case of its name.
+Found by the independent test of the core at 447e5fa2. Each has the case of its name.
 
 ## A change that was made gives `ECONNABORTED` (TC5)
 
 All of a node's processes were killed while changes on its bare mount waited for their commit. The changes were made.
 
 When the last descriptor of a FUSE connection closes, the kernel ends every request with that error. No process is left to choose another.
-Nor can the change wait for its reply, which must follow the commit. So no fix is possible.
+Nor can the change wait for its reply, which must follow the commit. So we thought that no fix was possible. [There is one](../holder.md).
 
 ## A takeover at a round trip of 240 ms fails writers (TC6)
 

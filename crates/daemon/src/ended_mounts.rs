@@ -4,10 +4,13 @@
 //! for in `/proc`, by the device number of their mount. A file in the runtime directory has the
 //! number of each of the node's mounts. Nothing here makes a request of a mount.
 
+use std::io::Write;
 use std::ops::ControlFlow;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use emberfs_fuse::{Descriptors, device_of};
@@ -19,6 +22,8 @@ use emberfs_types::{FileId, Handle};
 use crate::{Error, dirs};
 
 const RECORD: &str = "mounts";
+/// A second for the programs to be killed, one for the last rescans, and one to spare.
+const ENDING_MAX: Duration = Duration::from_secs(3);
 
 /// A node's mounts. The last is the present one, if the node is running.
 pub struct Mounts {
@@ -51,6 +56,22 @@ impl Mounts {
         Ok(Self { runtime_dir: runtime_dir.into(), all: all.map_err(Error::file(&path))? })
     }
 
+    /// Has the next supervisor [wait](Self::await_holder) for as long as the result is open. Each mount has a new record.
+    pub fn claim_present(&self) -> Result<fs::File, Error> {
+        let path = self.runtime_dir.join(RECORD);
+        let claimed = fs::File::open(&path).and_then(|it| Ok(it.try_lock().map(|()| it)?));
+        claimed.map_err(Error::file(&path))
+    }
+
+    /// Gives the last mount's invalidator or holder some time to end it. A new mount would cut that short.
+    pub fn await_holder(&self) {
+        let Ok(record) = fs::File::open(self.runtime_dir.join(RECORD)) else { return };
+        let began = Instant::now();
+        while record.try_lock_shared().is_err() && began.elapsed() < ENDING_MAX {
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+
     /// Forgets the mounts so far, as no lock of theirs is remembered.
     pub fn clear(&mut self) {
         self.all.clear();
@@ -64,7 +85,11 @@ impl Mounts {
         self.all.push((emberfs_host::Handles::default().allocate(), device));
         let text = serde_json::to_string(&self.all).expect("numbers can be encoded");
         let path = self.runtime_dir.join(RECORD);
-        dirs::replace_file(&path, &text).map_err(Error::file(&path))
+        // Whoever can open the record can lock it.
+        let (draft, mut options) = (path.with_added_extension("private"), fs::File::options());
+        let file = options.write(true).create(true).truncate(true).mode(0o600).open(&draft);
+        let written = file.and_then(|mut it| it.write_all(text.as_bytes()));
+        written.and_then(|()| fs::rename(draft, &path)).map_err(Error::file(&path))
     }
 
     /// Whether a file was opened before the present mount was made.
@@ -119,7 +144,7 @@ impl Mounts {
         std::thread::scope(|scope| {
             let search = move || done.send(self.kill_users(fail_stop).is_ok());
             _ = std::thread::Builder::new().spawn_scoped(scope, search);
-            _ = finished.recv_timeout(std::time::Duration::from_secs(1));
+            _ = finished.recv_timeout(Duration::from_secs(1));
             end_mount();
         });
     }

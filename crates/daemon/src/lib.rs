@@ -31,6 +31,7 @@ mod eio_log;
 mod ended_mounts;
 mod error;
 mod freezes;
+mod holder;
 mod http;
 mod identity;
 mod inheritance;
@@ -64,7 +65,7 @@ pub use migration::{MigratingDirs, raise_version};
 
 /// Runs a node until SIGINT or SIGTERM.
 ///
-/// The supervisor starts the daemon, the invalidator and the gate's holder by running this same
+/// The supervisor starts the daemon, the invalidator and the holder by running this same
 /// program, and the daemon starts its probers, its notifier and its slow disks' processes so. Those processes must also call this function. In the
 /// daemon it does not return, and gives `purge_heap` a thread.
 pub fn run(config: &Path, purge_heap: fn() -> !) -> Result<(), Error> {
@@ -74,8 +75,8 @@ pub fn run(config: &Path, purge_heap: fn() -> !) -> Result<(), Error> {
     if let Some(mount) = std::env::var_os(emberfs_fuse::NOTIFIER_VARIABLE) {
         return Ok(emberfs_fuse::run_notifier(mount.as_ref())?);
     }
-    if let Ok(pids) = std::env::var(emberfs_fuse::HOLDER_VARIABLE) {
-        return Ok(emberfs_fuse::run_holder(&pids)?);
+    if let Ok(settings) = std::env::var(holder::VARIABLE) {
+        return holder::main(&settings);
     }
     if std::env::var_os(emberfs_shelf::SERVER_VARIABLE).is_some() {
         return Ok(emberfs_shelf::serve()?);

@@ -1,9 +1,10 @@
 //! Keeps a mount point from looking like an empty file system while no node serves it.
 //!
 //! In the underlying directory, a mail server would find every mailbox missing, and would deliver
-//! to the root disk. So a node that fails leaves a disconnected mount there, on which every call
+//! to the root disk. So a node that stops or fails leaves a disconnected mount there, on which every call
 //! gives `ENOTCONN`. In case nothing is mounted, the directory itself is *sealed*: it has mode 0,
-//! and the immutable flag, which stops even root and survives a reboot.
+//! and the immutable flag, which stops even root and survives a reboot. That is only the second line of
+//! defence, since programs such as Sieve take its `EACCES` for a lasting error.
 
 use std::fs::{self, File};
 use std::io;
@@ -22,9 +23,8 @@ use crate::Error;
 
 /// The directory that a node's mount covers.
 pub(crate) enum Covered {
-    Sealed,
-    /// The disk or this user cannot set the flag.
-    Unsealed,
+    /// It is sealed, if the disk and this user can set the flag.
+    Lasting,
     /// Nobody can remove a sealed directory, and a test cluster must be removable however it ends.
     /// So its nodes never seal. This is the node's parent, which clears away its mounts.
     Disposable(Option<Pid>),
@@ -34,21 +34,24 @@ impl Covered {
     /// Seals `dir`, which is the node's mount point or a way below its mount.
     fn seal(config: &Config, dir: &Path) -> Self {
         if config.faults {
-            Self::Disposable(getppid())
-        } else if is_empty(dir) && set_immutable(dir, true).is_ok() {
-            Self::Sealed
-        } else {
-            Self::Unsealed
+            return Self::Disposable(getppid());
+        } else if is_empty(dir) {
+            _ = set_immutable(dir, true);
         }
+        Self::Lasting
     }
 
-    /// Whether a node that stops may unmount, or must leave its disconnected mount.
-    pub fn may_be_uncovered(&self) -> bool {
-        match *self {
-            Self::Sealed => true,
-            Self::Unsealed => false,
+    /// Removes the mount of a node that has stopped, so that its watches end, and leaves a new disconnected one.
+    pub fn leave(self, config: &Config) -> io::Result<()> {
+        match self {
+            // Somebody has unmounted, moved or covered it.
+            _ if !mounts::leads_to(&config.mount, &config.runtime_dir())? => Ok(()),
             // If the parent has gone, so has the cluster.
-            Self::Disposable(parent) => getppid() != parent,
+            Self::Disposable(parent) if getppid() != parent => emberfs_fuse::unmount(&config.mount),
+            _ => emberfs_fuse::replace_with_dead(
+                &config.mount,
+                &config.runtime_dir().to_string_lossy(),
+            ),
         }
     }
 }
@@ -59,12 +62,11 @@ pub(crate) fn mount(
     options: &Options,
 ) -> Result<((OwnedFd, Features), Covered), Error> {
     let (point, mounts) = (&*config.mount, mounts::all()?);
-    let is_dead = || rustix::fs::statfs(point).is_err_and(|error| error == Errno::NOTCONN);
     // A mount that an earlier supervisor has left must not be touched. If its invalidator was killed
     // while blocked, that would hang.
     let own = mounts.iter().find(|it| it.runtime_dir == config.runtime_dir());
     if mounts.iter().filter(|it| it.point == point).count() == 1
-        && own.map_or_else(is_dead, |own| own.point == point)
+        && own.map_or_else(|| is_dead(point), |own| own.point == point)
         && let Some((parent, name)) = point.parent().zip(point.file_name())
         // A copy of the parent's mount has nothing mounted on it.
         && let Ok(parent) = open_tree(CWD, parent, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC)
@@ -78,12 +80,12 @@ pub(crate) fn mount(
     if let Some(own) = own {
         _ = emberfs_fuse::unmount(&own.point);
     }
-    while is_dead() && emberfs_fuse::unmount(point).is_ok() {}
+    while is_dead(point) && emberfs_fuse::unmount(point).is_ok() {}
     if is_bare(point) {
         refuse_to_hide(config, point)?;
     }
     deny_access(point);
-    let covered = if is_bare(point) { Covered::seal(config, point) } else { Covered::Unsealed };
+    let covered = if is_bare(point) { Covered::seal(config, point) } else { Covered::Lasting };
     Ok((emberfs_fuse::mount(point, options)?, covered))
 }
 
@@ -97,8 +99,9 @@ fn refuse_to_hide(config: &Config, dir: &Path) -> Result<(), Error> {
     }
 }
 
-/// Lets a bare mount point be removed, as `chattr -i` does.
+/// Lets the mount point of a stopped node be removed, as `umount` and `chattr -i` do.
 pub fn unseal(point: &Path) {
+    while is_dead(point) && emberfs_fuse::unmount(point).is_ok() {}
     if is_bare(point) {
         _ = set_immutable(point, false);
     }
@@ -141,6 +144,10 @@ fn deny_access(point: &Path) {
             _ = fs::set_permissions(point, PermissionsExt::from_mode(0o000));
         }
     }
+}
+
+fn is_dead(point: &Path) -> bool {
+    rustix::fs::statfs(point).is_err_and(|error| error == Errno::NOTCONN)
 }
 
 /// Does not touch a mount of ours, which could wait for a frozen node.

@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
 """A node starts in the middle of a delivery, just after Sieve has looked for the user's script.
 
-The store is a tmpfs, and stopped_node.c gives the `EACCES` of a stopped node until that moment.
-With VARIANT `late` the node stops only after the recipient has been accepted.
+The store is a tmpfs, and stopped_node.c fails its calls until that moment. By default and with VARIANT `unmounted` it
+gives the `EACCES` of a bare mount point. With `late` it gives what a real node's mount point gives after a stop.
+In both variants the errors begin only after the recipient has been accepted.
 Right: the message is put off, or is filed as the script says. In the control the node stays up.
 """
 
 import os
+import signal
 import smtplib
 from pathlib import Path
 
@@ -14,11 +16,27 @@ import rig
 import site3
 
 
+def error_of_stopped_node() -> str:
+    """Runs a node as a real server would, stops it, and looks for a file as an ordinary user."""
+    cluster, user = rig.Dev(), rig.Process()
+    for _ in range(2):
+        os.kill(cluster.pids(1)["supervisor"], signal.SIGTERM)
+        rig.until("the node to stop", lambda: not cluster.pids(1))
+        if "faults = true" in (text := cluster.config(1).read_text()):
+            cluster.config(1).write_text(text.replace("faults = true", "faults = false"))
+            rig.spawn(f"emberfs node --config {cluster.config(1)}", "node1")
+            rig.until("the node", lambda: cluster.is_healthy(1))
+    rig.must("chmod a+x dev dev/mnt")
+    user.must(f"os.setuid(65534), os.listdir('{rig.WORK}'), os.access('{cluster.mount(2)}', os.X_OK) or 1 / 0")
+    return str(user.ask(f"os.stat('{cluster.mount(1)}/mail')"))
+
+
 def case():
+    error = error_of_stopped_node() if rig.VARIANT == "late" else "EACCES"
     new_workers = "service lmtp {\n  service_count = 1\n}"  # One that is already running lacks stopped_node.so.
     volumes = [f"{site3.MOUNT}/mail"]
     machine = site3.Site(["ada"], routing=False, local=True, library=(), volumes=volumes, extra=new_workers)[1]
-    rig.must(f"cc -w -shared -fPIC -o stopped_node.so {Path(__file__).resolve().parent}/stopped_node.c")
+    rig.must(f"cc -w -DERROR={error} -shared -fPIC -o stopped_node.so {Path(__file__).resolve().parent}/stopped_node.c")
     # The servers clear their workers' environment. This /etc is the site's own overlay.
     rig.must(f"mountpoint /etc && echo {rig.WORK}/stopped_node.so >/etc/ld.so.preload")
     (home := Path(site3.home("ada").replace(site3.MOUNT, "local"))).mkdir(parents=True)
@@ -32,12 +50,12 @@ def case():
 
     link = smtplib.LMTP("10.0.0.1", 24, "test")
     link.ehlo(), link.mail("test@example.org")
-    stop_node_if(rig.VARIANT != "late")
+    stop_node_if(not rig.VARIANT)
     code = link.rcpt("ada")[0]
-    stop_node_if(rig.VARIANT == "late")
+    stop_node_if(rig.VARIANT)
     code = link.data(site3.letter("during"))[0] if code == 250 else code
     filed = len(list(home.glob("Maildir/.Lists/new/*"))) == 2
-    return code // 100 == 4 or filed, f"the delivery gave {code}, and the filter has run: {filed}"
+    return code // 100 == 4 or filed, f"after {error} the delivery gave {code}, and the filter has run: {filed}"
 
 
 rig.main(case, "cc dovecot nsenter")

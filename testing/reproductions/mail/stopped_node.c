@@ -1,4 +1,5 @@
-/* A preloaded library. Once /run/stopped exists, it fails each `stat` below /mnt/emberfs, up to Sieve's first. */
+/* A preloaded library. Once /run/stopped exists, it fails each `stat` below /mnt/emberfs, up to Sieve's first.
+   ERROR is the errno to give. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -13,7 +14,7 @@ static int has_started;
         if (has_started || strncmp(path, "/mnt/emberfs/", 13) || access("/run/stopped", F_OK))  \
             return next(path, out);                                                             \
         has_started = strstr(path, "sieve") != 0;                                               \
-        errno = EACCES;                                                                         \
+        errno = ERROR;                                                                          \
         return -1;                                                                              \
     }
 

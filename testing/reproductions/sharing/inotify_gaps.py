@@ -7,20 +7,24 @@ forked: the process that added the watch exits at once, and another keeps the de
   Two seconds later node 2 writes. Control: the first process lives for a second.
 restarted: node 3 is restarted while a process there has its working directory on the mount. Node 2 then writes.
   Control: nobody is inside the mount, and the watch gets `IN_UNMOUNT`.
-killed: the same, but all of the node's processes are killed at once. No call can raise an event then, so `IN_IGNORED` is right too.
+killed: the same, but all of the node's processes are killed at once, and its holder too. No call can raise an event then, so `IN_IGNORED` is right too.
   A watch outside the mount must go on.
-no-rescan: as `killed`, but `IN_IGNORED` is not enough.
+no-rescan: as `killed`, but the holder lives, and `IN_IGNORED` is not enough.
+in-turn: the same, with 200 watches, but the invalidator is killed only when it has told the first of them.
 Right ("inotify reports the changes of every machine"): the watch gets `IN_MODIFY`, a rescan or `IN_UNMOUNT` within 8 s.
 """
 
+import contextlib
 import os
+import select
 import signal
 import time
 
-from rig import CONTROL, VARIANT, WORK, Dev, Process, eventually, main, spawn, until
+from rig import CONTROL, VARIANT, WORK, Dev, Process, eventually, main, run, spawn, until
 from watcher import Watcher
 
-STOPS = ("restarted", "killed", "no-rescan")
+STOPS = ("restarted", "killed", "no-rescan", "in-turn")
+UNTOLD: list[str] = []
 
 
 def has_ended(pid: int) -> bool:
@@ -33,9 +37,29 @@ def has_ended(pid: int) -> bool:
     return "State:\tZ" in status and "Threads:\t1\n" in status
 
 
+def kill_in_turn(pids: dict[str, int], near: str) -> None:
+    watcher, names = Watcher(), {str(it) for it in range(200)}
+    for name in names:
+        os.mkdir(f"{near}/{name}")
+        watcher.watch(f"{near}/{name}")
+    time.sleep(2)
+    watcher.events(0.1)
+    os.kill(pids["supervisor"], signal.SIGKILL)
+    select.select([watcher.fd], [], [], 10)
+    for role in "invalidator", "daemon":
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pids[role], signal.SIGKILL)
+    UNTOLD.extend(names - {it[0] for it in watcher.events(10, 2) if it[1] == "MODIFY"})
+
+
 def kill_and_start(cluster: Dev) -> None:
     pids = cluster.pids(3)
-    for how in signal.SIGSTOP, signal.SIGKILL:
+    if VARIANT == "in-turn":
+        kill_in_turn(pids, f"{cluster.mount(3)}/v")
+    if VARIANT == "killed":
+        for holder in run("pgrep -x gate-holder")[1].split():
+            os.kill(int(holder), signal.SIGKILL)
+    for how in (signal.SIGSTOP, signal.SIGKILL) * (VARIANT != "in-turn"):
         for role in "invalidator", "daemon", "supervisor":
             os.kill(pids[role], how)
     until("the node to stop", lambda: all(map(has_ended, pids.values())))
@@ -78,6 +102,8 @@ def case():
         or any(it[0] != "old" and it[1] in signs for it in events),
         8,
     )
+    if UNTOLD:
+        return False, f"{len(UNTOLD)} watches have had no rescan"
     wrong = other.events(0.1)
     return is_told and not wrong, f"after the write the events are {events}, and outside the mount {wrong}"
 

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use emberfs_shm::mount_table;
 use emberfs_types::IO_MAX;
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{Mode, OFlags};
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, UnmountFlags, fsconfig_create,
     fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount,
@@ -77,6 +78,13 @@ pub fn mount_dead(path: &Path, source: &str) -> Result<(), MountError> {
         let (_, detached) = create("fuse", source, false)?;
         move_to(path, &detached, MoveMountFlags::empty())
     })
+}
+
+/// The same in place of a mount of ours that has ended. As in [`replace_mount`], no call finds the bare directory.
+pub fn replace_with_dead(path: &Path, source: &str) -> io::Result<()> {
+    let (_, detached) = create("fuse", source, false)?;
+    move_to(path, &detached, MoveMountFlags::MOVE_MOUNT_BENEATH)?;
+    unmount(path)
 }
 
 fn on_free_point<T>(path: &Path, mount: impl FnOnce() -> io::Result<T>) -> Result<T, MountError> {
@@ -175,6 +183,17 @@ fn move_to(path: &Path, detached: &OwnedFd, flags: MoveMountFlags) -> io::Result
 /// give `ENOTCONN`, at the latest when the descriptor that [`mount()`] gave is closed.
 pub fn unmount(path: &Path) -> io::Result<()> {
     Ok(rustix::mount::unmount(path, UnmountFlags::FORCE | UnmountFlags::DETACH)?)
+}
+
+/// Ends the connection of the mount at `path`, if that has this device number, and leaves the mount there.
+pub(crate) fn abort(path: &Path, device: u64) -> io::Result<()> {
+    // This keeps the mount busy, so the unmount fails, but only after it has aborted the connection.
+    let top = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    let link = PathBuf::from(format!("/proc/self/fd/{}", top.as_raw_fd()));
+    if crate::device_of(&link)? == device {
+        _ = rustix::mount::unmount(link, UnmountFlags::FORCE);
+    }
+    Ok(())
 }
 
 fn is_fuse_root(path: &Path) -> io::Result<bool> {

@@ -22,7 +22,7 @@ use emberfs_types::{AdminOp, FileId, NodeId, Placement};
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use super::process::{self, Process, Store};
+use super::process::{self, Process};
 use super::{Layout, Options, prepare};
 use emberfs::cluster_spec::ClusterSpec;
 use emberfs::files;
@@ -93,7 +93,7 @@ struct Cluster {
 
 struct Node {
     id: NodeId,
-    supervisor: Option<(Child, Store)>,
+    supervisor: Option<Child>,
     /// Whether its daemon was running when last looked at.
     up: bool,
 }
@@ -107,7 +107,7 @@ impl Node {
     }
 
     fn is_supervised(&mut self) -> bool {
-        self.supervisor.take_if(|(child, _)| !matches!(child.try_wait(), Ok(None)));
+        self.supervisor.take_if(|child| !matches!(child.try_wait(), Ok(None)));
         self.supervisor.is_some()
     }
 
@@ -168,7 +168,7 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         for node in &self.nodes {
-            if let Some((supervisor, _)) = &node.supervisor {
+            if let Some(supervisor) = &node.supervisor {
                 let _ = kill_process(Pid::from_child(supervisor), Signal::TERM);
             }
             for process in Process::all(&self.layout, node.id) {

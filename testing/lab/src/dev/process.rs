@@ -4,16 +4,13 @@
 //! only if its command line shows that it is the expected node.
 
 use std::fs::{self, File};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::PermissionsExt;
-use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::{io, thread};
 
 use anyhow::{Context, Result};
-use emberfs_fuse::Gate;
 use emberfs_harness::wait_for;
 use emberfs_types::NodeId;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -94,42 +91,13 @@ impl Process {
 const NOW: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
 const SOON: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
-/// Stands in for systemd's store of descriptors. Drop it once its supervisor has ended.
-pub struct Store {
-    socket: UnixDatagram,
-    /// The socket's address leads through this, because its own path could be too long.
-    _dir: File,
-}
-
-impl Store {
-    fn bind(layout: &Layout, node: NodeId) -> io::Result<(Self, String)> {
-        let dir = File::open(layout.dir())?;
-        let (name, number) = (format!("notify-{node}.sock"), dir.as_raw_fd());
-        let address = format!("/proc/self/fd/{number}/{name}");
-        _ = fs::remove_file(&address);
-        let socket = UnixDatagram::bind(&address)?;
-        fs::set_permissions(&address, PermissionsExt::from_mode(0o600))?;
-        let address =
-            format!("/proc/{}/fd/{number}/{name}", fs::read_link("/proc/self")?.display());
-        Ok((Self { socket, _dir: dir }, address))
-    }
-}
-
-impl Drop for Store {
-    /// systemd would start the next supervisor, which does this. Here a node stays down until it is asked for.
-    fn drop(&mut self) {
-        Gate::shut_deposited(&self.socket);
-    }
-}
-
 /// Starts a node's supervisor, which is told to stop if the calling thread ends, however it ends.
 #[expect(unsafe_code, reason = "only the child itself can ask for a signal at its parent's death")]
-pub fn spawn_supervisor(layout: &Layout, node: NodeId) -> io::Result<(Child, Store)> {
-    let (store, address) = Store::bind(layout, node)?;
+pub fn spawn_supervisor(layout: &Layout, node: NodeId) -> io::Result<Child> {
     let log = File::options().create(true).append(true).open(layout.log(node))?;
     let mut command = Command::new(emberfs_harness::installed_command()?);
     command.args(["node", "--config"]).arg(layout.config(node));
-    command.env("NOTIFY_SOCKET", address);
+    command.env_remove("NOTIFY_SOCKET");
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     let cores = thread::available_parallelism()?.get();
     let is_oversubscribed = ClusterSpec::load(layout.dir()).is_ok_and(|it| it.nodes.len() > cores);
@@ -144,5 +112,5 @@ pub fn spawn_supervisor(layout: &Layout, node: NodeId) -> io::Result<(Child, Sto
     unsafe {
         command.pre_exec(detach);
     }
-    Ok((command.spawn()?, store))
+    command.spawn()
 }

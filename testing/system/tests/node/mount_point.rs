@@ -48,7 +48,7 @@ fn start_in_earnest(cluster: &Cluster, node: u32, command: Command) -> Child {
 }
 
 #[test]
-fn a_real_node_unmounts_only_a_directory_that_it_has_sealed() {
+fn a_real_node_that_stops_leaves_a_disconnected_mount_over_a_sealed_directory() {
     let cluster = small_cluster().start().unwrap();
     for (node, can_seal) in [(2, true), (3, false)] {
         let point = cluster.mount(node);
@@ -61,7 +61,12 @@ fn a_real_node_unmounts_only_a_directory_that_it_has_sealed() {
         send_signal(supervisor.id(), Signal::TERM).unwrap();
         supervisor.wait().unwrap();
         assert_accepts_nothing(&point);
-        assert_eq!(mounts::containing(&point).unwrap().is_some(), !can_seal);
+        assert_eq!(fs::metadata(point.join("inbox")).unwrap_err().kind(), ErrorKind::NotConnected);
+        emberfs_fuse::unmount(&point).unwrap();
+        assert_eq!(mounts::containing(&point).unwrap(), None);
+        if can_seal {
+            assert_accepts_nothing(&point);
+        }
     }
 }
 

@@ -113,7 +113,7 @@ fn no_old_page_or_end_outlasts_a_node_that_has_stopped() {
 }
 
 /// Kills all of node 2's processes before any can react.
-fn kill_whole(cluster: &Cluster) {
+pub fn kill_whole(cluster: &Cluster) {
     let all = cluster.processes(2).unwrap();
     cluster.pause_whole(2).unwrap();
     // The supervisor goes last, since its end would wake the invalidator.
@@ -223,7 +223,7 @@ impl Drop for Service {
 }
 
 /// Stops node 2 in good order.
-fn stop(cluster: &Cluster) {
+pub fn stop(cluster: &Cluster) {
     let [.., supervisor] = cluster.processes(2).unwrap();
     send_signal(supervisor, Signal::TERM).unwrap();
     wait_for("the node to end", || fs::metadata(format!("/proc/{supervisor}")).err()).unwrap();
@@ -251,6 +251,7 @@ fn the_next_supervisor_fails_the_calls_that_wait_in_the_service_managers_store()
     let (message, [kept]) = deposit.unwrap();
     assert_eq!(&message, b"FDSTORE=1\nFDNAME=gate-");
     let ((calls, _mapping), other) = (calls_on_node_2(&cluster), open(&cluster, 1));
+    send_signal(crate::holder::find(&cluster).unwrap(), Signal::KILL).unwrap();
     kill_whole(&cluster);
     drop(first);
     overwrite(&other, 0, "SAVED more");

@@ -4,6 +4,7 @@
 
 mod callers;
 mod gate;
+mod holder;
 mod kernel;
 mod leases;
 mod mappings;

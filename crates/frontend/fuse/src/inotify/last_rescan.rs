@@ -31,6 +31,8 @@ pub fn raise(files: &[FileId], mount: &Path) -> bool {
     let (until, tried) = (now() + RAISING_MAX, AtomicUsize::new(0));
     // The path is used only once, since it leads to a new mount once the next supervisor has started.
     let raise_all = |files: &[FileId]| {
+        // If this process is killed, a thread that waits for an answer must not keep the connection open.
+        _ = crate::sys::leave_descriptors();
         let Ok(mut echo) = Echo::enter(mount, files[0].volume) else { return };
         for file in files.iter().take_while(|_| now() < until) {
             echo.volume = file.volume;

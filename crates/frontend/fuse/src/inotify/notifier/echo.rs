@@ -252,7 +252,7 @@ fn create(dir: BorrowedFd, name: &[u8]) -> Result<()> {
 }
 
 fn path_of(file: &OwnedFd) -> Result<CString> {
-    fs::readlink(format!("/proc/self/fd/{}", file.as_raw_fd()), Vec::new())
+    fs::readlink(format!("/proc/thread-self/fd/{}", file.as_raw_fd()), Vec::new())
 }
 
 fn is_dropped(path: &CStr) -> bool {

@@ -18,8 +18,6 @@ pub mod keeper;
 mod rounds;
 mod store;
 
-pub use store::{HOLDER_VARIABLE, run_holder};
-
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::path::Path;

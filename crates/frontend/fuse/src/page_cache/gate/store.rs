@@ -1,30 +1,23 @@
 //! Keeps the gate shut when all of a node's processes are killed at once.
 //!
 //! Nobody can poison the open files then, and the kernel would go on giving their old ends for as long
-//! as their descriptors last. So the supervisor leaves a copy of the group in its service manager's store
-//! of descriptors (see `sd_notify(3)`). Calls wait there until the next supervisor gets that copy, and
-//! denies them all. Without a service manager, a *holder* keeps the copy: a process that does nothing while
-//! the node lives, and that has neither the node's parent, nor its session, nor its name.
+//! as their descriptors last. So the [holder](crate::holder) keeps a copy of the group, and denies every call.
+//! In case that is killed too, the supervisor leaves another in its service manager's store of descriptors
+//! (see `sd_notify(3)`). Calls wait there until the next supervisor gets that copy, and denies them all.
 
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::process::{Command, Stdio};
 use std::{env, fs, io, thread};
 
-use emberfs_host::now;
+use emberfs_host::{FailStop, now};
 use emberfs_shm::fd_passing;
 use emberfs_types::Errno;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{FdFlags, fcntl_setfd};
-use rustix::net::RecvFlags;
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
 use super::Gate;
 use crate::sys;
-
-/// Set in a holder, which must call [`run_holder`]. It lists the pids to outlast.
-pub const HOLDER_VARIABLE: &str = "EMBERFS_GATE_HOLDER";
 
 /// How a message that stores a descriptor begins.
 const STORE: &str = "FDSTORE=1";
@@ -38,17 +31,9 @@ const DESCRIPTORS_MAX: i32 = 1 << 16;
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 impl Gate {
-    /// Has a copy outlast this process and its invalidator. If there is no service manager to keep it,
-    /// `holder` is started.
-    pub fn deposit(&self, mut holder: Command, invalidator: u32) -> io::Result<()> {
-        let Ok(Some(manager)) = service_manager() else {
-            holder.env(HOLDER_VARIABLE, format!("{} {invalidator}", std::process::id()));
-            holder.stdin(self.0.try_clone()?).stdout(Stdio::null()).stderr(Stdio::null());
-            let has_started = holder.status()?.success();
-            return has_started
-                .then_some(())
-                .ok_or_else(|| io::Error::other("its holder has failed"));
-        };
+    /// Leaves a copy with the service manager, if there is one.
+    pub fn deposit(&self) -> io::Result<()> {
+        let Some(manager) = service_manager()? else { return Ok(()) };
         let message = format!("{STORE}\nFDNAME={NAME}{}\nFDPOLL=0", now().0);
         fd_passing::send(manager.as_fd(), message.as_bytes(), [self.as_fd()])
     }
@@ -71,30 +56,24 @@ impl Gate {
         }
     }
 
-    /// For a program that stands in for the service manager: denies all calls at the gate that a supervisor
-    /// has deposited on `socket`, now that this supervisor has ended.
-    pub fn shut_deposited(socket: &UnixDatagram) {
-        let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
-        let deposit: Option<([u8; STORE.len()], [OwnedFd; 1])> =
-            fd_passing::receive(socket.as_fd(), flags);
-        if let Some((_, [group])) = deposit {
-            Self::from(group).shut(|| {});
-        }
+    /// False once the files have been poisoned, or the dead mount and its last descriptor have gone.
+    fn is_watching(&self) -> bool {
+        let info = format!("/proc/self/fdinfo/{}", self.as_fd().as_raw_fd());
+        fs::read_to_string(info).map_or(true, |it| it.contains("fanotify sdev:"))
     }
 
-    /// Denies every call, until nothing is watched any more. That is so once the files have been
-    /// poisoned, or the dead mount and its last descriptor have gone.
-    fn deny_all(&self) {
+    /// Denies every call, until nothing is watched any more.
+    pub(crate) fn deny_all(&self, fail_stop: &FailStop) {
         // An event that the dead invalidator had read is not given again, but can be answered by its number.
         for number in 0..DESCRIPTORS_MAX {
             while self.respond(number, Err(Errno::EIO)) {}
         }
-        let info = format!("/proc/self/fdinfo/{}", self.as_fd().as_raw_fd());
-        while fs::read_to_string(&info).map_or(true, |it| it.contains("fanotify sdev:")) {
+        while self.is_watching() {
             // On a dead mount the kernel cannot open the file, and itself denies the call.
             if poll(&mut [PollFd::new(self, PollFlags::IN)], Some(&LOOK_EVERY)) == Ok(1)
-                && let Ok((file, _)) = sys::next_event(self.as_fd())
+                && let Ok((file, tid)) = sys::next_event(self.as_fd())
             {
+                fail_stop.before_error(tid, Errno::EIO);
                 self.respond(file.as_raw_fd(), Err(Errno::EIO));
             }
         }
@@ -102,28 +81,13 @@ impl Gate {
 
     fn shut(self, afterwards: impl FnOnce() + Send + 'static) {
         let deny = move || {
-            self.deny_all();
+            self.deny_all(&FailStop::default());
             afterwards();
         };
         if let Err(error) = thread::Builder::new().name("gate".into()).spawn(deny) {
             tracing::error!(%error, "cannot start a thread for the gate of a dead mount");
         }
     }
-}
-
-/// The main function of a holder, whose standard input is the group. `pids` is the value of [`HOLDER_VARIABLE`].
-pub fn run_holder(pids: &str) -> io::Result<()> {
-    let pids = pids.split(' ').filter_map(|it| Pid::from_raw(it.parse().ok()?));
-    let node: Vec<_> =
-        pids.map(|it| pidfd_open(it, PidfdFlags::empty())).collect::<Result<_, _>>()?;
-    let gate = Gate::from(io::stdin().as_fd().try_clone_to_owned()?);
-    rustix::thread::set_name(c"gate-holder")?;
-    sys::detach()?;
-    for process in &node {
-        rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(process, PollFlags::IN)], None))?;
-    }
-    gate.deny_all();
-    Ok(())
 }
 
 fn service_manager() -> io::Result<Option<UnixDatagram>> {
