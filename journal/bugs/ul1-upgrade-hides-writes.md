@@ -28,11 +28,14 @@ That needs no new message, and so works before `finalize`, as soon as the primar
 
 The node cannot tell which way the library took, so a write to a file that was upgraded by its path has two events. The upgrade of a leased file costs a round trip, and waits for a takeover.
 
-## What remains
+## UL1c: a watch on the mount's top
 
-UL1c: the kernel still raises its own event under the reserved name, for a watch on the mount's top. That dentry must have some parent, and the top is the only one that every release of the node answers for.
-The design to try is a second pseudo directory. It has not been built.
+The kernel still raised its own event under the reserved name, for a watch on the dentry's parent, which was the top. The library now opens that name in a second pseudo directory, which nobody can read, and so nobody but root can watch.
+
+The first pseudo directory would not do. The name must be absent there, for the fallback that creates it, and a create locks the directory while its lookups may wait for a primary.
+The lookups that only ask whether a file is still lazy stay in the top, since they raise no event. So only an upgrade by the reserved name pays one more request.
+The library of 0.5 goes on using the top, as does the new one beside a daemon of 0.5.
 
 ## Test
 
-Cases UL1 and UL1b failed before their fixes. UL1b also has `a_kernel_is_told_of_its_own_write_to_a_file_that_it_has_taken_over…`. Case UL1c is an expected failure.
+Cases UL1 and UL1b failed before their fixes. UL1b also has `a_kernel_is_told_of_its_own_write_to_a_file_that_it_has_taken_over…`. Case UL1c was an expected failure until its fix.

@@ -204,13 +204,19 @@ pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Err
     let (mount, flags) = (lazy.key().mount, status_flags(lazy) | OFlags::CLOEXEC);
     let probe = Probe::Upgrade { file: lazy.file(), open: lazy.open() };
     let connection = || process.with_connection(lazy.key(), |it| Some(it.serial));
-    let open = |flags| process.mounts.open_probe(mount, &[probe], flags);
+    let open_in_top = |flags| process.mounts.open_probe(mount, &[probe], flags);
+    let look_up = || open_in_top(OFlags::PATH | OFlags::CLOEXEC);
+    let open = || match process.mounts.open_probe(mount, &[Probe::Upgrades, probe], flags) {
+        // A daemon of release 0.5 lacks that directory.
+        Err(Raw::NOENT) => open_in_top(flags),
+        opened => opened,
+    };
     let before = connection();
     let must_walk = flags.contains(OFlags::NOFOLLOW);
     let named = (before.is_some() || !must_walk).then(|| find_by_kept_path(lazy)).flatten();
     let by_name = named.and_then(|named| {
         // The node takes the thread's next open of the file for the upgrade.
-        open(OFlags::PATH | OFlags::CLOEXEC).ok()?;
+        look_up().ok()?;
         if must_walk {
             return open_kept_path(lazy, flags);
         }
@@ -219,13 +225,13 @@ pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Err
         rustix::fs::open(ShortPath::<32>::collect(link)?.as_bytes(), flags, Mode::empty()).ok()
     });
     let is_by_name = by_name.is_some();
-    let mut opened = by_name.map_or_else(|| open(flags), Ok);
+    let mut opened = by_name.map_or_else(open, Ok);
     // The node may have taken the open for an ordinary one, as when an earlier daemon answered the lookup.
     let is_in_doubt = is_by_name || before.is_none() || before != connection();
-    let is_still_lazy = || open(OFlags::PATH | OFlags::CLOEXEC).is_ok();
+    let is_still_lazy = || look_up().is_ok();
     if opened.is_ok() && is_in_doubt && is_still_lazy() {
         // Closing such a descriptor would drop the process's locks on the file.
-        std::mem::forget(std::mem::replace(&mut opened, open(flags)));
+        std::mem::forget(std::mem::replace(&mut opened, open()));
         if opened.is_ok() && is_still_lazy() {
             std::mem::forget(opened);
             return Err(Errno::EIO);

@@ -2,9 +2,9 @@
 //! closes.
 //!
 //! An upgrade gives the kernel the lazy file's own handle, so the file keeps its locks and fences.
-//! The library first opens the file's reserved name in the top directory. The kernel may refuse
-//! that, if the file's mode or the process's credentials have changed. The library then *creates*
-//! the name in a pseudo directory, for which the kernel checks nothing. This is only the fallback,
+//! The library first opens the file's reserved name, in the top directory or a pseudo directory. The kernel
+//! may refuse that, if the file's mode or the process's credentials have changed. The library then *creates*
+//! the name in another pseudo directory, for which the kernel checks nothing. This is only the fallback,
 //! because the kernel accepts the size in a reply to a create even if it knows a newer one.
 
 use emberfs_host::Origin;
@@ -22,6 +22,8 @@ use crate::open_files::{OpenFile, State};
 /// Set in the inode of a lock owner probe, whose other bits are its channel. Without it the inode is
 /// a pseudo directory: one for each pid, since the kernel locks a directory while it creates a file.
 const LOCK_OWNER_INODE: u64 = 1 << 40;
+/// [`Probe::Upgrades`]. No pid is as great as this.
+const UPGRADES: FileId = FileId { volume: VolumeId::RESERVED, inode: InodeId(0xffff_fff2) };
 
 /// What is to become of a call that came through the mount.
 #[derive(Debug)]
@@ -78,7 +80,12 @@ fn is_in_upgrade(thread: u32) -> bool {
 
 fn pseudo_file(inode: u64) -> Reply {
     let kind = if inode & LOCK_OWNER_INODE == 0 { Kind::Directory } else { Kind::File };
-    let mode = if kind == Kind::Directory { 0o333 } else { 0 };
+    let mode = match kind {
+        // A create would lock the directory that all upgrades share.
+        _ if inode == UPGRADES.inode.0 => 0o111,
+        Kind::Directory => 0o333,
+        _ => 0,
+    };
     let file = FileId { volume: VolumeId::RESERVED, inode: InodeId(inode) };
     Reply::Found(file, Inode::empty(kind, mode, Timestamp::default()))
 }
@@ -94,7 +101,7 @@ impl Server {
     pub fn shard_for(call: &Call) -> ShardId {
         let is_pseudo = call.file.volume == VolumeId::RESERVED;
         let name = match &call.op {
-            Op::Lookup(name) if call.file == FileId::ROOT => name,
+            Op::Lookup(name) if call.file == FileId::ROOT || call.file == UPGRADES => name,
             Op::Create(create) if is_pseudo => &create.name,
             _ if is_pseudo => return ShardId::of_number((call.file.inode.0 as u32).into()),
             _ => return ShardId::of(call.file.volume),
@@ -239,6 +246,7 @@ impl Server {
                 }
             }
             Probe::Directory { .. } => return Some(Ok(pseudo_file(u64::from(process.pid) + 1))),
+            Probe::Upgrades => return Some(Ok(pseudo_file(UPGRADES.inode.0))),
             Probe::LockOwner { .. } => {}
         }
         Some(Err(Errno::ENOENT))
@@ -281,7 +289,13 @@ impl Server {
         let inode = call.file.inode.0;
         Intercepted::Answered(match &call.op {
             Op::GetAttr => Ok(pseudo_file(inode)),
-            Op::Lookup(_) => Err(Errno::ENOENT),
+            Op::Lookup(name) => match Probe::from_name(name.as_bytes()) {
+                Some(probe @ Probe::Upgrade { .. }) if call.file == UPGRADES => {
+                    let answer = self.look_up(probe, call, origin);
+                    return answer.map_or(Intercepted::Passed, Intercepted::Answered);
+                }
+                _ => Err(Errno::ENOENT),
+            },
             Op::Release => Ok(Reply::Done),
             Op::Create(create) if call.handle.is_some() => {
                 match Probe::from_name(create.name.as_bytes()) {

@@ -265,6 +265,7 @@ fn golden() {
         .bytes("authentication probe", crate::Probe::Authenticate { channel: 5 }.name())
         .bytes("directory probe", crate::Probe::Directory { tag: 0 }.name())
         .bytes("lock owner probe", crate::Probe::LockOwner { channel: 5 }.name())
+        .bytes("upgrades probe", crate::Probe::Upgrades.name())
         .text("lock probe", &format!("{:?}", (lock_probe.range(), lock_probe.open_id().0)))
         .text("tail", &format!("{:?}", [Tail::IDLE, Tail::CLOSED, Tail::REVOKED]))
         .text("slot states", &format!("{:?}", [Slot::WAITING, Slot::ASLEEP, Slot::ANSWERED]))

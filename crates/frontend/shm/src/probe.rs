@@ -41,7 +41,7 @@ pub enum Probe {
     /// Looked up in the top directory. It shows that the process, with its present credentials, can
     /// reach the mount.
     Authenticate { channel: u32 },
-    /// Opened in the top directory, or created in [`Self::Directory`]. It gives a real descriptor for
+    /// Opened in the top directory or [`Self::Upgrades`], or created in [`Self::Directory`]. It gives a real descriptor for
     /// a file that the process has opened through its log. For a removed directory it is opened in that
     /// directory's last parent.
     Upgrade { file: FileId, open: OpenId },
@@ -55,6 +55,9 @@ pub enum Probe {
     /// process as an owner of `fcntl` locks. A close by a process that is ending releases those locks.
     /// Every close waits for the changes that the process has under way.
     LockOwner { channel: u32 },
+    /// A directory in the top directory, in which upgrades can only be opened. The kernel reports a write to the
+    /// watches on the directory through which its file was opened, and no program watches this one.
+    Upgrades,
 }
 
 impl Probe {
@@ -68,6 +71,7 @@ impl Probe {
             Self::Upgrade { file, open } => ("open", file.number(), open.0),
             Self::Directory { tag } => ("temp", tag, 0),
             Self::LockOwner { channel } => ("lock", channel.into(), 0),
+            Self::Upgrades => ("real", 0, 0),
         };
         let mut name = [0; _];
         write!(&mut name[..], "{PREFIX}{kind}{first:016x}{second:016x}").expect("the name fits");
@@ -85,6 +89,7 @@ impl Probe {
             b"open" => Self::Upgrade { file: FileId::from_number(first), open: OpenId(second) },
             b"temp" => Self::Directory { tag: first },
             b"lock" => Self::LockOwner { channel: first.try_into().ok()? },
+            b"real" if both == 0 => Self::Upgrades,
             _ => return None,
         })
     }
@@ -166,6 +171,7 @@ mod tests {
             Probe::Upgrade { file: FileId::from_number(u64::MAX), open: OpenId(u64::MAX) },
             Probe::Directory { tag: u64::MAX },
             Probe::LockOwner { channel: 0 },
+            Probe::Upgrades,
         ] {
             assert_eq!(Probe::from_name(&probe.name()), Some(probe));
         }
