@@ -17,6 +17,18 @@ The notifier closes the file before the walk, in a rescan too.
 A program that has the file open keeps its dentry in the same way (VL3b). The notifier then looks the name up from the dentry's own parent, which it gets by `..`, or for a file from a connectable file handle.
 The session lets it search that parent even if it has been removed. Moving a directory's dentry into the echo directory worked too, but would have given a process inside it a false `..`.
 
+## VL3c: a file that was moved out while it was open
+
+Only a long random test had shown this. Our first test, which made the moves and removals that its report named, passed on the old release, and so did 600 random histories of one directory and one file.
+In all of those the echo of the move had dropped the file's dentry. The bug needs a move without an echo: one that a rescan stands in for, or one from a subdirectory that nobody watches.
+
+The open file's dentry then survives the drop of the directory's name. After its close it stays in the kernel's cache, where no path leads, and keeps the directory's dentry for good.
+
+The notifier now looks at a removed directory every half second, as it did at a removed file, for as long as the kernel has it. Each time it gives the dentry a reserved name in its last parent and drops that again, which frees the unused dentries inside.
+The echo directory would have been simpler, but for the false `..`. Dropping the file's own dentry needs its name, which only the missing echo had.
+
+The event still waits for the file's close, where a local file system raises it at once. No call moves a file's dentry without changing the file system, and the manual says so.
+
 ## Test
 
-Cases VL3 and VL3b, which failed before their fixes.
+Cases VL3 to VL3d, which failed before their fixes.

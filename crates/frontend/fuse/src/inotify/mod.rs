@@ -43,6 +43,8 @@ const SERIAL_BITS: u32 = 41;
 /// has every real file under its number.
 const ECHO_DIRECTORY: &str = ".emberfs-echo";
 const ECHO_DIRECTORY_ID: u64 = PHANTOM | 1;
+/// Begins the name that a removed directory's dentry has for a moment, in its last parent.
+const REMOVED_PREFIX: &str = ".emberfs-removed";
 
 /// How many names of directories are remembered, at least. An echo follows its change closely.
 const FOUND_MAX: usize = 1 << 14;
@@ -57,6 +59,8 @@ enum Finding {
     Truth,
     /// The truth, in a directory that can be searched although it may have been removed.
     TruthInRemoved,
+    /// In such a directory too, the removed directory whose number follows [`REMOVED_PREFIX`].
+    Removed,
 }
 
 impl Finding {
@@ -64,13 +68,20 @@ impl Finding {
         match self {
             Self::File => Some(Kind::File),
             Self::Directory => Some(Kind::Directory),
-            Self::Nothing | Self::Truth | Self::TruthInRemoved => None,
+            Self::Nothing | Self::Truth | Self::TruthInRemoved | Self::Removed => None,
         }
     }
 
     /// `None` unless the request is the notifier's.
     fn of(header: &abi::InHeader) -> Option<Self> {
-        let all = [Self::Nothing, Self::File, Self::Directory, Self::Truth, Self::TruthInRemoved];
+        let all = [
+            Self::Nothing,
+            Self::File,
+            Self::Directory,
+            Self::Truth,
+            Self::TruthInRemoved,
+            Self::Removed,
+        ];
         let finding = all.into_iter().find(|&it| it as u32 == header.gid)?;
         (header.uid == geteuid().as_raw()).then_some(finding)
     }
@@ -144,7 +155,9 @@ impl Inotify {
                 self.note_rename(renamed(header, args));
                 return false;
             }
-            (_, None) | (opcode::LOOKUP, Some(Finding::Truth | Finding::TruthInRemoved)) => {
+            (_, None)
+            | (opcode::LOOKUP, Some(Finding::Truth | Finding::TruthInRemoved | Finding::Removed)) =>
+            {
                 return false;
             }
             (opcode::LOOKUP, Some(_))
@@ -187,13 +200,19 @@ impl Inotify {
             opcode::GETATTR if call.handle.is_none() && Finding::of(header).is_none() => {
                 self.suspects.note_check(header.pid, call.caller.process.pid);
             }
-            opcode::GETATTR if Finding::of(header) == Some(Finding::TruthInRemoved) => {
+            opcode::GETATTR
+                if matches!(
+                    Finding::of(header),
+                    Some(Finding::TruthInRemoved | Finding::Removed)
+                ) =>
+            {
                 self.touches.insert(header.unique, (call.file, Kind::Directory));
             }
             opcode::LOOKUP if Finding::of(header).is_some() => {
                 self.own_lookups.insert(header.unique);
                 // Only a directory cannot be opened by its handle.
-                if header.node == ECHO_DIRECTORY_ID {
+                if header.node == ECHO_DIRECTORY_ID || Finding::of(header) == Some(Finding::Removed)
+                {
                     self.touches.insert(header.unique, (call.file, Kind::Directory));
                 }
             }
@@ -256,11 +275,14 @@ impl Inotify {
 
 /// Turns the notifier's lookup of a number into a request for that file's attributes.
 pub fn redirect_lookup(header: &abi::InHeader, call: &mut Call) -> Result<(), Errno> {
-    if let (ECHO_DIRECTORY_ID, Op::Lookup(name)) = (header.node, &call.op) {
-        let number = number_in(name.as_bytes());
-        let number = number.filter(|_| Finding::of(header).is_some()).ok_or(Errno::ENOENT)?;
-        (call.file, call.op) = (FileId::from_number(number), Op::GetAttr);
-    }
+    let Op::Lookup(name) = &call.op else { return Ok(()) };
+    let digits = match (header.node, Finding::of(header)) {
+        (_, Some(Finding::Removed)) => name.as_bytes().strip_prefix(REMOVED_PREFIX.as_bytes()),
+        (ECHO_DIRECTORY_ID, finding) => finding.map(|_| name.as_bytes()),
+        _ => return Ok(()),
+    };
+    let number = digits.and_then(number_in).ok_or(Errno::ENOENT)?;
+    (call.file, call.op) = (FileId::from_number(number), Op::GetAttr);
     Ok(())
 }
 

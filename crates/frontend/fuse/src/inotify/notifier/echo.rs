@@ -16,7 +16,7 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, Result};
 
-use crate::inotify::{ECHO_DIRECTORY, ECHO_DIRECTORY_ID, Finding};
+use crate::inotify::{ECHO_DIRECTORY, ECHO_DIRECTORY_ID, Finding, REMOVED_PREFIX};
 use crate::sys;
 
 /// A rescan of a directory is a file that comes under the first of these names, and goes under the second.
@@ -29,7 +29,7 @@ const PATH_ONLY: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLO
 pub struct Echo {
     pub volume: VolumeId,
     directory: OwnedFd,
-    /// The removed files that the kernel may still have a dentry for, by number.
+    /// The removed files and directories that the kernel may still have a dentry for, by number.
     removed: RefCell<BTreeSet<u64>>,
 }
 
@@ -133,6 +133,9 @@ impl Echo {
         for number in self.removed.take() {
             match sys::open_node(number).map_err(|error| errno(&error)) {
                 Err(Errno::STALE) => continue,
+                Ok(dir) if kind_of(&dir) == Ok(FileType::Directory) => {
+                    _ = drop_children(number, &dir);
+                }
                 Ok(file) if path_of(&file).is_ok_and(|it| !is_dropped(&it)) => {
                     _ = self.drop_dentries(file);
                 }
@@ -146,7 +149,7 @@ impl Echo {
     /// A file can have a dentry for each of its former names, and its handle leads to one at a time.
     fn drop_dentries(&self, mut file: OwnedFd) -> Result<()> {
         let (number, kind, mut last) = (cached(&file)?.stx_ino, kind_of(&file)?, None);
-        self.removed.borrow_mut().extend((kind != FileType::Directory).then_some(number));
+        self.removed.borrow_mut().insert(number);
         loop {
             let path = path_of(&file)?;
             if last.as_ref() == Some(&path) {
@@ -214,6 +217,18 @@ fn drop_from_parent(node: u64, path: &CStr) -> Result<()> {
         sys::parent_node(file.as_fd()).and_then(sys::open_node).map_err(|it| errno(&it))?
     };
     look_up(parent, path.to_bytes().rsplit(|&it| it == b'/').next().unwrap_or_default()).map(drop)
+}
+
+/// Frees the unused dentries in a removed directory, which keep its own. One stays if its file was open when the
+/// directory's name was dropped, and no echo has moved it. The kernel frees them only as it drops a name, so the directory
+/// gets one again. That is in its last parent, so that `..` stays right for those who are inside.
+fn drop_children(node: u64, dir: &OwnedFd) -> Result<()> {
+    let name = format!("{REMOVED_PREFIX}{node}");
+    find(Finding::Removed)?;
+    let parent = look_up(dir, "..")?;
+    look_up(&parent, &name)?;
+    find(Finding::TruthInRemoved)?;
+    look_up(&parent, &name).map(drop)
 }
 
 /// The kernel reports a change of the modification time alone as a write.
