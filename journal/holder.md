@@ -37,9 +37,15 @@ It is a new mount, so that the old one's watches still get `IN_UNMOUNT`. The cos
 
 ## What remains
 
-Whoever kills the holder too gets the kernel's answers (TC5h), and nobody restarts a holder that is killed alone. After a boot the directory is bare until the node's first start (RL8c). The rescans still stop after a second (SH6g).
+Whoever kills the holder too gets the kernel's answers (TC5h), and nobody restarts a holder that is killed alone. After a boot the directory is bare until the node's first start (RL8c). The rescans still stop after a second (SH6g): on four busy cores, 3,921 of 20,000 watches had one.
+To tell them all without delaying a restart, the old mount would have to be detached and not aborted, and its rescans go on beside the new one. We have not tried that.
 
 ## Tests
 
 The cases TC5, BF6, SH6f and RL8b were expected failures. BF6 now accepts a program that has been killed before its call. RL8b used to inject `EACCES`, and now injects whatever a real node's mount point gives after a stop. RL8c is its old form.
 SH6e and `the_next_supervisor_fails_the_calls…` now kill the holder too, or they would no longer reach the code that they test. `promises/holder.rs` freezes the holder, and checks that it ends.
+
+## Attack
+
+After the fix above, 23 rounds in systemd's order gave all 200 rescans and no hang. So had 16 random orders of freezes, stops and kills, with and without an immediate restart. `doctor`, `status` and `enroll` work beside the disconnected mount.
+The independent test ran no mappings, containers or `fail_stop` programs. It judged the edited tests as strict as before. Case SH6h kills the invalidator among its rescans, and failed before that fix.
