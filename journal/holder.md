@@ -26,7 +26,7 @@ The holder used to run only without systemd, and now always does. The code that 
   and in 2 of 31 every call hung: the killed invalidator's threads were waiting for their own mount. The invalidator now signals an eventfd. The holder also aborts the connection, since a process that cannot exit would keep it open.
   The threads that raise the rescans no longer share its descriptor, so a holder that is killed among them leaves no call hanging either.
 - **A frozen holder would hang calls** after any stop. Its socket to the supervisor is set to raise `SIGCONT`.
-- **The next supervisor waits for it**, for up to 3 s, through a lock on the record of mounts. Otherwise the new mount aborts the old one before its rescans.
+- **The next supervisor waits for it**, for up to 3 s, through a lock on the record of mounts. Otherwise the new mount aborts the old one before its rescans. So does a supervisor that ends: at first a call just after its exit could still get the holder's `EIO`, and a test caught that.
 - **It must leave the service's control group.** The unit starts it through `systemd-run --scope`. The tests use a stand-in for that command: **it has not run under a real systemd.** If the command fails, the holder starts inside the service, and a kill is then no worse than before.
 - `emberfs dev` no longer stands in for systemd's store, which is now needed only if the holder is killed too.
 

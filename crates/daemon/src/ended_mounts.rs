@@ -56,7 +56,7 @@ impl Mounts {
         Ok(Self { runtime_dir: runtime_dir.into(), all: all.map_err(Error::file(&path))? })
     }
 
-    /// Has the next supervisor [wait](Self::await_holder) for as long as the result is open. Each mount has a new record.
+    /// Has supervisors [wait](Self::await_holder) for as long as the result is open. Each mount has a new record.
     pub fn claim_present(&self) -> Result<fs::File, Error> {
         let path = self.runtime_dir.join(RECORD);
         let claimed = fs::File::open(&path).and_then(|it| Ok(it.try_lock().map(|()| it)?));
