@@ -482,6 +482,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [Independent tests of a3776512, and of its fixes](checks/independent-tests-of-a3776512.md)
 - [Independent tests of 447e5fa2, and of its fixes](checks/independent-tests-of-447e5fa2.md)
 - [Independent tests of 270774ff, and of its fixes](checks/independent-tests-of-270774ff.md)
+- [Attacks on the holder, the seal's rotation, the repository's owner and the migration](checks/attacks-after-release-0.5.md)
 - [PB1. `backup prune .` inside one volume pruned every volume](bugs/pb1-prune-of-a-dot.md)
 - [B1. A disaster drill stopped the live cluster's backups](bugs/b1-drill-stops-the-backups.md)
 - [A stray file in a repository failed every command](bugs/strays-in-a-repository.md)

@@ -1315,3 +1315,7 @@ It wrote none of these changes. It read the Rust tests, and did not run them.
 
 **Removing J1 from the suspected bugs was right.** The manual of 1156deb3 already said that a lock is lost by its taker and by those who share the open file, and a test there demanded that other children get no error.
 So no promise was narrowed. The journal's comparison with a killed parent is not exact, since here the parent lives on, and may be waiting for that child. A program that locks for its child must pass it the descriptor of a `flock`.
+
+## Since 44dbb9e9
+
+The verdicts are with [the attacks on those changes](attacks-after-release-0.5.md#the-changed-tests).
