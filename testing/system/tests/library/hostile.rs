@@ -205,8 +205,13 @@ fn nobody_can_make_the_node_wait_by_giving_it_a_descriptor_to_close() {
         let waker = Liar::connect(&scene).socket;
         assert_eq!(errno(fd_passing::send(waker.as_fd(), b"x", [probe.as_fd()])), libc::EPERM);
         for name in [SOCKET, "admin.sock", "supervisor.sock", "events.sock"] {
-            let socket = UnixStream::connect(scene.socket.with_file_name(name)).unwrap();
-            assert_eq!(errno(fd_passing::send(socket.as_fd(), b"x", [probe.as_fd()])), libc::EPERM);
+            // The node hangs up after a handshake, and only an attempt before that shows anything.
+            let attempt = || {
+                let socket = UnixStream::connect(scene.socket.with_file_name(name)).unwrap();
+                let refusal = errno(fd_passing::send(socket.as_fd(), b"x", [probe.as_fd()]));
+                (refusal != libc::EPIPE).then_some(refusal)
+            };
+            assert_eq!(wait_for("an open connection", attempt).unwrap(), libc::EPERM);
         }
     });
 }
