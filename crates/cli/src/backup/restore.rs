@@ -66,13 +66,6 @@ impl Restore {
                 time(backup.id)
             );
         }
-        if plan.is_of_a_link() {
-            eprintln!(
-                "Warning: {} is a symbolic link, so only the link is restored. For the files, give the \
-                 path that it leads to.",
-                safe(&self.path)
-            );
-        }
         if plan.omits_erased() {
             eprintln!("Note: what `emberfs erase` has erased since these backups is left out.");
         }
@@ -138,7 +131,9 @@ impl Restore {
             lock_files,
         };
         if self.dry_run {
-            return Ok(plan.check(&self.into, options).map(|()| (0, 0, Restored::default()))?);
+            let foreseen = plan.check(&self.into, options)?;
+            self.report(&foreseen);
+            return Ok((0, 0, foreseen));
         }
         // The restore keeps as many directories open as this limit allows.
         let limit = getrlimit(Resource::Nofile);
@@ -166,6 +161,13 @@ impl Restore {
     }
 
     fn report(&self, restored: &Restored) {
+        if restored.is_link {
+            eprintln!(
+                "Warning: {} is a symbolic link, so only the link is restored. For the files, give the \
+                 path that it leads to.",
+                safe(&self.path)
+            );
+        }
         for path in restored.missing_volumes.iter().map(safe) {
             eprintln!("Warning: the volume that holds {path} has no backup, and is left out.");
         }

@@ -71,7 +71,7 @@ impl Volumes<'_> {
     pub fn restore(
         &self,
         index: &Index<'_>,
-        Start { backup, path, inode, mut listing }: Start,
+        Start { backup, path, inode, mut listing, .. }: Start,
     ) -> Result<Filled> {
         let (missing, displaced) = (RefCell::new(Vec::new()), RefCell::new(Vec::new()));
         let mount_point = |path: &Path| {
