@@ -16,3 +16,37 @@ Tests start in the order of their names, so `untrusted_clock`'s check of 195 s b
 cluster tests, but after the simulator's, which keep every core busy. The tests then took 15 min 24 s, although there were 157 more, and `make test` took 21 minutes with the development profile built afresh.
 The cluster tests add up to about 6,700 s, so reserving two cores for each would save four more. We have not done that, because a slow start or
 delivery caused several of [the failures by chance](flaky-tests.md).
+
+## Packing the tests
+
+At 44dbb9e9 the whole run took 37 minutes on 32 cores, and the target was 20. We believed that it mostly reserved idle cores. That was half true.
+We timed each phase on a fresh, quiet machine, and gave each test a `cpuacct` group. The work adds up to about 41,000 core-seconds, which is 21 minutes with every core busy.
+
+| part | core-seconds, about |
+| --- | ---: |
+| RocksDB | 3,500 |
+| the release build, the tests' build, `next` and the lints | 10,000 |
+| the crates' tests, mostly the simulator | 5,000 |
+| 1,408 cluster tests, whose own times add up to 16,200 s | 22,000 |
+
+A cluster costs about 2.5 core-seconds to start. One under load costs three cores whatever it does, since each node polls. The `posix` suite alone takes a quarter of the cluster tests' processor time.
+
+### What we changed
+
+| change | gain |
+| --- | --- |
+| The installs run beside RocksDB, and the lints and the crates' tests beside the release build, at a lower priority. | The first stage took 730 s, with three dips to under half the cores. |
+| `next` is built after the crates' tests have started, RocksDB's crate is only checked, and CI compiles nothing incrementally. | Together 730 s to 600, although the last release is now built too. That run's lints ended before clippy. |
+| A cluster test reserves one core unless it is listed, and the long ones start first. | The old reservations kept 11 to 16 cores busy, and the new ones 20 to 30. |
+| Each cluster test has an ext4 in memory. | In two pairs of runs, `posix`'s test of 65,000 names, pinned, took 70 and 76 s against 108 and 109 on the shared disk, and pjdfstest 165 and 178 s against 208 and 209. |
+| The linked client is compiled once. | Its later cases take 4 s, not 28. |
+| `.ci/run` keeps `.tools` between clones. | A later run on the same machine skips RocksDB, the installs and the last release. |
+
+### What we rejected
+
+- **tmpfs.** There the journal is mapped and never flushed, and a read of a segment never waits. No cluster test would have run the code that users run.
+- **Pinning each test to four cores.** It halved the processor time of the long `posix` scenarios (pjdfstest 413 s to 169, and 65,000 names 171 to 74) at about the same length. But with fewer than six cores a node
+  does not poll and has one engine thread, so the saving is code that is no longer tested. It is the next thing to consider, for some of the four ways in.
+- **28 tests at once.** The cores were saturated for minutes, and case PR6 missed a deadline in one of two runs. There are now 26, and the cases with bursts reserve six cores.
+- **`mount -o loop`.** It first opens every loop device, and other tests make theirs hang. We saw no failure from that.
+- **Debian's S3 servers.** We found only Ceph's gateway, which needs a Ceph cluster. conda-forge has SeaweedFS, but Debian 12 has no micromamba, so the wheel remains for machines without it.

@@ -108,3 +108,8 @@ None has been traced, and the tests are unchanged. The load average was about 80
 - `a_file_that_is_being_written_is_closed_to_others…`: a `getxattr` beside three loops of `fallocate` timed out with `EIO`.
 - `no_mail_in_an_mdbox_is_lost_when_the_primary_is_cut_off`, with an untrusted clock: node 3's Dovecot rebuilt an index after a delivery was cut short. Twelve seconds later node 1's rebuilt it again, and hung up on the final reader.
   That may be Dovecot's own doing, but a stale read has not been ruled out (H9).
+
+## The same restore, a second time
+
+The test failed again, with 176,092 bytes. 44dbb9e9 took about 154,000, and the new code 175,100 to 177,000. A new warning about symbolic links had opened the index once more.
+The restore now reports a link from the index that it has open. The test is unchanged.
