@@ -25,11 +25,13 @@ T votes and acknowledges like any member, so the rules for logs, elections and l
 2. **No copy gets a seat below the horizon.** A new copy, full or thin, must have flushed as far as the primary's horizon and its no-op record. So what is true of three copies stays true of their successors.
 3. **The membership names the thin seat**, with its owner and its horizon. It is lent and returned by today's joint consensus. One thin copy may replace another on the same terms, but none is seated unless both other copies say that they are full.
 4. **The horizon is committed.** A copy whose log holds that position may digest it. Otherwise C could have the records, and still be unable to import from T.
+   T says so when it refuses an export, since the membership no longer names the horizon while T is filled in.
 5. **The shared area knows its own horizon**, and stores it atomically with the rows. An extent without its bytes is *absent*: it is never read as a hole, and never taken for damage.
    Contents of up to 512 bytes live in their rows, and travel with them. Only an import that starts from nothing leaves bytes out, so absence never replaces a sound byte.
 6. **A thin copy exports only to a copy that has reached its horizon**, or that may do without as much. Asked for a patch of old bytes, it answers that it lacks them.
 7. **A copy that lacks more than its seat allows takes no records**, and imports everything again. That happens if a full seat gets a disk from a time when its copy was thin.
-   It is also how a thin copy is *filled in*: the primary makes its seat a full one.
+   It is also how a thin copy is *filled in*: the primary makes its seat a full one. Such an import resends everything, so it is withheld if it would put damage over any byte that the copy has.
+   A damaged primary first asks a thin copy for patches, whether that is a member, a learner or a former member.
 8. **A thin copy never serves.** If its log is the longest it wins, ships its records and hands over. Every quorum has a full copy.
 9. **Nothing is erased while a member is thin.** The change log is kept from the horizon, within its usual bound, so the owner returns by catching up. Beyond that bound the export walks the index, and still sends only what has changed.
 10. **The owner gets its seat back at once**, as soon as it has caught up. It may do so in the epoch in which it left, and so may T, since acknowledgements from an earlier stay carry lower round numbers.
@@ -93,16 +95,48 @@ It has no stamps, partial imports, damage or accepted losses. The tests below ha
 One of its first 700 seeds failed: an owner never finished catching up. The scenario kept 2 KB of history, and its records had 9 KB, so only a round without any write could have ended the import.
 We first blamed the pacing, and took that off an owner's catch-up, which did not help. The limit is that of every catch-up, so the scenario's shortest history now holds four records.
 
+With slow disks added, seed 1008 lost confirmed bytes. Only A and T had them, T was paused, and A's slow disk was emptied. T was replaced, and so became a former member with the last sound version.
+The primary consulted it three times and never asked it for a patch, since a thin copy ranked below a damaged one. It was then given a full seat, and imported the damage over its sound bytes.
+The last two sentences of rule 7 come from that. Neither the model nor 21 histories on real nodes had shown it.
+
+The storm passed its 300 seeds. Storing the horizon in the journal then shifted every run's timing, and three failed. One more failed among the next 1,200.
+
+| seed | what happened | the cause |
+| --- | --- | --- |
+| 40 | T was being filled in when A was emptied. C had the horizon's record, and could never import from T. | Rule 4 rested on the membership, which no longer named the seat. |
+| 135 | An import skipped a chunk. | The test's own shared area cut its old records off when a refill began. The real one overwrites them. |
+| 241 | An owner's return ended although the map had an older membership. No write was at risk. | The restored entry named the same three nodes. That could not happen while no copy returned within an epoch. The versions are now compared too. |
+| 1451 | A primary began to serve with no record left to replay, not even its no-op record. | It had led as a thin copy, digested that record, and only then become able to serve. The engine takes the epoch's inode numbers from that record. |
+
+So a few hundred seeds are not enough for this protocol.
+
+## On real nodes
+
+These runs had the patch below, a busy machine, volumes of few files, and seats lent after 1 to 5 s.
+
+Nine nodes with 27 volumes lost a site, and 30 s later a server. Before, nine volumes stayed down. Now the longest gap between two fsyncs was 3.0 s, which is one takeover, and none of 14,865 was lost.
+With five nodes, a death and then a reboot cost 2.9 s. Each is one run.
+
+An independent test compared about 30 files with a model after each step of 21 histories, and found no loss and no wrong read. It had each pair of copies confirm alone, emptied each copy in turn, killed nodes during returns and
+while T was filled in, damaged blocks, and ran backups and drains. It found that `accept-loss` did not say that the copy it chose was thin, while `status` advised draining the only node with the old mail. The patch corrects both.
+It did not try sites, a restore of etcd, Dovecot or large volumes.
+
 ## What is left
 
 No daemon lends a seat yet, so no encoding that is stored or sent differs. Two rules apply to every cluster already, and both only wait a little longer.
 A new copy must have reached the horizon, and a replica that learns a membership from elsewhere counts as having it only once its primary has sent it too.
 
-1. **Turning it on:** `thin_after_s`, and the horizon in the journal. Without that, a thin copy that is made after a restart of both other copies gets everything.
-2. **Speed.** A thin copy is made by today's import, at about 50,000 files a second, and is paced like a rebuild. Raw rows in key order should reach 200,000. Neither that nor the cost to the fsync's p99 has been measured, nor a site's loss at 48 nodes.
-3. **`fsck`** compares the full copies, and says that it could not compare the thin one. It needs a second hash, of rows alone.
-4. **`accept-loss`** cannot reseat the owner. If C and T are both destroyed, empty servers must first take their numbers, as for any two lost copies. If it gives up writes that the owner has digested, rule 12 does not work.
-5. **`status`** estimates a thin copy's time from the whole volume's size, and a thin copy's own bare or damaged state is not reported to its primary. `rebalance` does not know thin seats.
-6. A rebuild that is already under way for the absent copy, as after `node drain`, keeps its seat from being lent.
-7. Like any copy, an owner catches up only in a round without writes if the primary's history holds less than a record.
-8. The round numbers of rule 10 could replace the refusal to let a full copy rejoin in the same epoch.
+**The code in the tree still has the faults of seeds 1008, 40, 241 and 1451.** Only a thin copy can meet them. [thin-copies.patch](thin-copies.patch) fixes the first three, and turns thin copies on:
+
+    git apply -3 journal/thin-copies.patch && make golden && scripts/known-issues
+
+It adds `thin_after_s`, the horizon in the journal, a second hash for `fsck`, the words of `status` and `accept-loss`, the manual, and cases C1a to C1f.
+The simulator's whole suite has not run with it, and the independent test was of an earlier form. Before it lands, run both again, and the storm and `emberfs-sim --thin --packs` for tens of thousands of seeds. Then:
+
+1. **Speed.** A thin copy is made by today's import, at about 50,000 files a second, and is paced like a rebuild. Raw rows in key order should reach 200,000. Neither that nor the cost to the fsync's p99 has been measured, nor a site's loss at 48 nodes.
+2. **`accept-loss`** cannot reseat the owner. If C and T are both destroyed, empty servers must first take their numbers, as for any two lost copies. If it gives up writes that the owner has digested, rule 12 does not work.
+3. **`give-up`** needed no change that we could see, but `--site` has not been run beside a thin copy. No alert names thin copies, though `status` is degraded while there is one.
+4. **`status`** estimates a thin copy's time from the whole volume's size, and a thin copy's own bare or damaged state is not reported to its primary. `rebalance` does not know thin seats.
+5. A rebuild that is already under way for the absent copy, as after `node drain`, keeps its seat from being lent.
+6. Like any copy, an owner catches up only in a round without writes if the primary's history holds less than a record.
+7. The round numbers of rule 10 could replace the refusal to let a full copy rejoin in the same epoch.
