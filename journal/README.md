@@ -184,6 +184,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [What happens at each limit](checks/limits.md)
 - [Simulating a process's life](simulated-processes.md)
 - [An attack on locks' families](checks/lock-families.md)
+- [An attack on thin copies](checks/thin-copies.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [C1. While one server is dead, a restart of a second stops the volume](bugs/c1-restart-beside-dead-node.md)
 - [C2. A reload during a rebuild did not hand over](bugs/c2-reload-during-rebuild.md)

@@ -60,3 +60,8 @@ which makes its child look like an orphan. Only a process without children runs 
 Two bugs can be planted in the daemon's view of `/proc`, and the tests require the oracle to find each: no parents, and births that are dated too late.
 
 Not modelled: threads, `exec`, a process that is killed in the middle of a call, downgrades and ranges, the end of a mount, and the library's upgrade of a descriptor.
+
+## A fault that does nothing
+
+`Trouble::DamagedBlock` and `Misreads` pick inodes 2 to 23, but inode numbers now start at 2^20. So they damage no file. With the range moved, seeds 0 to 999 of the default scenario still passed.
+The change is not made yet, since it gives every named seed with such a fault another run. The faults that damage blocks on several copies are not affected.

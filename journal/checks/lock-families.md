@@ -40,3 +40,8 @@ engine in none. With a flush of 30 ms in that volume, a rival's request straight
 **The changed tests** are as strict as before, except that two assertions on a stranger's read had become assertions on a change. That was reported.
 
 Not attacked: Dovecot with its indexes in another volume, a node with 10,000 processes, a node in a container, and the memory that a storm of forks costs.
+
+## As merged
+
+A process that closes a doubted lock's file as it exits now becomes a head. With a frozen daemon that leaves only the orphan of a user whom the node cannot mark (TL3h). The heads that left before a loss are listed as TL3i, and the assertion on a read is back.
+Four system tests now start their stranger before the lock. Each still shows what it did.
