@@ -67,6 +67,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Opening a file without the kernel](blanks.md), replaced by [lazy descriptors](lazy-descriptors.md)
 - [The cache in the process](process-cache.md)
 - [Resuming callbacks after a takeover](resuming-callbacks.md)
+- [Does the backlog shrink after a stall?](backlog-after-a-stall.md)
 - [Extended attributes and holes](extended-attributes.md)
 - [Real mail software](mail.md)
 - [What bounds a Maildir delivery, and Dovecot's](deliveries.md)

@@ -25,7 +25,7 @@ One run each, with 400 deliveries a second on six cores of a busy machine, in th
 
 | 262,000 files | the longest delivery | the longest in each later second |
 | --- | --- | --- |
-| with only the bounds, on the mount | 3.7 s | 56 to 141 ms, for as long as we watched |
+| with only the bounds, on the mount | 3.7 s | 56 to 141 ms, for the 24 s that we watched |
 | with the skipping too, on the mount | 3.3 s | 10 to 41 ms, from 7 s after the takeover |
 | the same under the library | 3.2 s | 11 to 31 ms |
 

@@ -2,7 +2,7 @@
 """SX4. A server with the target's load has one stall: 3,100 fsyncs and 200 short programs a second, beside 10,000 idle processes.
 
 Right: from 15 s after the stall, both loads are carried in full, with no error and no wait of a second.
-Control: no stall. The variant is the stall: freeze, reload, takeover or cut.
+Control: no stall. The variant is the stall: freeze, reload, takeover or cut. FSYNCS and IDLE in the environment lower the load.
 """
 
 import os
