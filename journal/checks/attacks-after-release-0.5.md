@@ -34,7 +34,7 @@ Release 0.5 hung so in 1 of 21. The holder's own cases had missed it, since they
 
 ## The changed tests
 
-Each test that had been changed or deleted since 44dbb9e9 was read. Those not listed here are as strict, or needed a node or a library that no longer runs.
+The changes to tests from 44dbb9e9 to ae06be03 were read, but not the simulator's new parts. Tests that are not listed here are as strict, or needed a node or a library that no longer runs.
 
 | change | verdict |
 | --- | --- |
@@ -47,3 +47,5 @@ Each test that had been changed or deleted since 44dbb9e9 was read. Those not li
 | The checker's clients exit with 4, and the jobs of cases LI5a to LI5c with 1 | As strict, since each must end without having been told. So `emberfs check` does not try the exit's new promise. |
 | Cases AF5 and BF2 open four times as many files | As strict, since the table is four times as large. |
 | Cases TC5, BF6, SH6e and RL8b, and `mount_point.rs` | As strict. TC5 also forbids a hang, and RL8c has the old steps of RL8b. |
+| Case PR6 gets six cores (a2f0c2d1) | **It was given room after it had missed a deadline**, on saturated processors. Its steps and limits are the same, and it still has more neighbours than at 44dbb9e9. But that miss has not been traced. |
+| `nobody_can_make_the_node_wait…` tries again after `EPIPE` | As strict. The node had hung up first, and a descriptor that is accepted still fails the test. |
