@@ -22,6 +22,10 @@ const EXEMPT: &[&str] = &[
     "map::Stored",
     // The bytes of the map's envelope have one.
     "types::ClusterId",
+    // Its samples are under its serialized name, `Membership`.
+    "types::StoredMembership",
+    // A supervisor passes it only to its own executable.
+    "daemon::Settings",
 ];
 
 fn rust_files(dir: &Path) -> Vec<PathBuf> {
