@@ -485,6 +485,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [Independent tests of 447e5fa2, and of its fixes](checks/independent-tests-of-447e5fa2.md)
 - [Independent tests of 270774ff, and of its fixes](checks/independent-tests-of-270774ff.md)
 - [Attacks on the holder, the seal's rotation, the repository's owner and the migration](checks/attacks-after-release-0.5.md)
+- [Attacks on mail routing, the cordon and four smaller changes](checks/routing-and-cordon.md)
 - [PB1. `backup prune .` inside one volume pruned every volume](bugs/pb1-prune-of-a-dot.md)
 - [B1. A disaster drill stopped the live cluster's backups](bugs/b1-drill-stops-the-backups.md)
 - [A stray file in a repository failed every command](bugs/strays-in-a-repository.md)
@@ -603,6 +604,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [AS1. Behind a load balancer, no login was routed](bugs/as1-balancer-hides-routing.md)
 - [MF2. One stopped Dovecot locked its users out on every server](bugs/mf2-routing-ignores-the-mail-service.md)
 - [MF3. Connections outlasted the dead server that they had been passed to](bugs/mf3-session-outlasts-its-server.md)
+- [MF4. In etcd, a cordon could not be lifted](bugs/mf4-cordon-for-good.md)
 - [MA3. The manual's way to hand Postfix's mail to Dovecot bounced all of it](bugs/ma3-postfix-by-lmtp.md)
 - [EX1. Dovecot dropped a waiting `EXPUNGE` or `STORE`](bugs/ex1-expunge-is-dropped.md)
 - [NL1, NL5, NL6. The Cyrus example shared what must stay on one server](bugs/nl1-cyrus-shares-too-much.md)

@@ -29,6 +29,8 @@ The echo directory would have been simpler, but for the false `..`. Dropping the
 
 The event still waits for the file's close, where a local file system raises it at once. No call moves a file's dentry without changing the file system, and the manual says so.
 
+It still never comes if the directory was open and its parent is watched too (VL3e, which is open).
+
 ## Test
 
 Cases VL3 to VL3d, which failed before their fixes.

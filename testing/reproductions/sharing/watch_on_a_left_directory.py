@@ -2,6 +2,7 @@
 """A process on node 2 watches directories, and has a file open in each. Node 3 moves each file away, and removes the tree.
 Node 2's notifier is killed before it has raised those events, so that rescans stand in for them, as they do under load.
 In VARIANT `below` there is no fault, but each file is in an unwatched subdirectory, so that its move has no event.
+In `parent` each directory's parent is watched as well.
 
 The directories differ in whether they are open too, and in the order of the closes.
 Right: once everything is closed, each watch gets IN_DELETE_SELF and IN_IGNORED within 10 s. A directory that is
@@ -18,7 +19,7 @@ from watcher import Watcher
 
 CLOSES = "file", "file directory", "directory file"
 REMOVALS = "rm -r up/d", "rm -r up"
-INSIDE = "up/d/sub" if rig.VARIANT == "below" and not rig.CONTROL else "up/d"
+INSIDE = "up/d/sub" if rig.VARIANT and not rig.CONTROL else "up/d"
 
 
 def case() -> tuple[bool, str]:
@@ -29,6 +30,8 @@ def case() -> tuple[bool, str]:
         rig.must(f"mkdir -p {far}/{index}/{INSIDE} && touch {far}/{index}/{INSIDE}/file")
         paths = {"directory": f"{near}/{index}/up/d", "file": f"{near}/{index}/{INSIDE}/file"}
         watcher.watch(paths["directory"], kind)
+        if rig.VARIANT == "parent":
+            watcher.watch(f"{near}/{index}/up")
         opened.append([os.open(paths[it], os.O_RDONLY) for it in kind[0].split()])
     os.makedirs(f"{far}/{len(kinds)}/up/d")
     watcher.watch(f"{near}/{len(kinds)}/up/d")
