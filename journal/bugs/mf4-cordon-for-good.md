@@ -19,4 +19,5 @@ Always writing the field would have changed the entries of version 4, which are 
 
 ## Test
 
-`the_map_in_etcd_swaps_lists_and_watches` now cordons and uncordons a member.
+`the_map_in_etcd_swaps_lists_and_watches` now cordons and uncordons a member. It fails without the fix.
+We also repeated two of the attack's runs on real nodes with etcd, where every `uncordon` then worked.
