@@ -65,3 +65,11 @@ Not modelled: threads, `exec`, a process that is killed in the middle of a call,
 
 `Trouble::DamagedBlock` and `Misreads` pick inodes 2 to 23, but inode numbers now start at 2^20. So they damage no file. With the range moved, seeds 0 to 999 of the default scenario still passed.
 The change is not made yet, since it gives every named seed with such a fault another run. The faults that damage blocks on several copies are not affected.
+
+## After the merge
+
+The test's 400 seeds passed on the commit that added them, and seed 152 failed a few commits later, since any change to the engine's messages gives a seed another run. It was a real loss: a process is sent a lost `flock`, forks, and closes it before any inspection.
+Seed 882 showed the same with the closes in the other order. An earlier sweep had one failure of that shape, in which the process had left just before the loss. Excusing it without asking what happens just after was a mistake.
+
+With both orders fixed, 2 of seeds 2,000 to 3,999 failed: 2625 and 2844. In each the daemon crashed again within 0.4 s of its restart, after the taker had had its error, and the taker's descendants then wrote.
+At such a rate, 400 seeds will fail about one time in three that the traces change, until the cause is fixed.
