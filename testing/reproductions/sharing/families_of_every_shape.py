@@ -503,6 +503,17 @@ def child_of_a_late_receiver(it):
     return other.fork()
 
 
+@member(SHARED)
+def child_of_a_late_receiver_that_has_closed(it):
+    other = it.top.fork()
+    it.take()
+    yield
+    it.head.send_lock(other), other.receive_lock()
+    child = other.fork()
+    other.ask("drop()")
+    return child
+
+
 @stranger()
 def stranger_of_the_same_user(it):
     other = it.open(it.top.fork())

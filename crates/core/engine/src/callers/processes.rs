@@ -33,6 +33,13 @@ pub(super) struct Process {
     pub loss: Loss,
 }
 
+impl Process {
+    /// Whether another process's record names it as a parent or a lender.
+    pub const fn is_named(&self) -> bool {
+        self.links > 0
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Processes(FxHashMap<ProcessId, Process>);
 

@@ -290,6 +290,23 @@ fn the_child_of_a_process_that_is_sent_a_flock_after_its_loss_is_fenced() {
     }
 }
 
+#[test]
+fn a_process_that_is_sent_a_lost_flock_and_closes_it_uninspected_leaves_its_child_in_the_family() {
+    let rig = &mut Rig::new();
+    let (dispatcher, worker) = (rig.create(D), rig.create(D));
+    let older = rig.fork(worker);
+    rig.run(SECOND / 10);
+    take(rig, dispatcher, Kind::Flock);
+    lose_locks(rig, Fault::Cut);
+    rig.searches = false;
+    let job = rig.fork(worker);
+    close(rig, Open { pid: job.pid, ..dispatcher });
+    close(rig, Open { pid: worker.pid, ..dispatcher });
+    rig.run(SECOND / 10);
+    let later = rig.fork(worker);
+    assert_eq!([job, older, later].map(|it| is_fenced(rig, it)), [true, false, false]);
+}
+
 /// `YL1`.
 #[test]
 fn a_script_that_exits_before_any_search_takes_its_descriptors_with_it() {
