@@ -193,6 +193,34 @@ impl Table {
         }
     }
 
+    /// Notes a close of a lock's open file. Returns whether the closer is known to have a child.
+    ///
+    /// A child that was born with the descriptor has it still, or has closed it. If that follows its parent's close,
+    /// the parent becomes a head then, whose part has ended.
+    pub(super) fn note_closer(
+        &mut self,
+        id: Serial,
+        process: ProcessId,
+        now: Instant,
+        host: &dyn Host,
+    ) -> bool {
+        let record = self.processes.watch(process, host);
+        record.closed.retain(|it| it.0 != id && self.families.by_id.contains_key(&it.0));
+        record.closed.push((id, now));
+        let is_parent = record.is_named();
+        let parent = self.processes.lineage(process).nth(1).and_then(|(parent, record)| {
+            Some((parent, record.closed.iter().find(|it| it.0 == id)?.1))
+        });
+        if let Some((parent, until)) = parent
+            && self.processes.is_watched(parent)
+            && self.families.by_id[&id].head(parent).is_none_or(|it| it.until < until)
+        {
+            self.add_head(id, parent, host);
+            self.families.get_mut(id).end_part(parent, false, until);
+        }
+        is_parent
+    }
+
     pub(super) fn remove_head(&mut self, id: Serial, process: ProcessId) {
         self.families.get_mut(id).heads.retain(|it| it.process != process);
         let record = self.processes.get_mut(process).expect("a head has a record");

@@ -200,7 +200,7 @@ impl Callers {
     /// Notes that a process is closing a descriptor for a lock's open file. Returns whether it has yet to be fenced.
     ///
     /// If the lock is lost or in doubt, an opener, a parent or an exiting process becomes a head first, since no search may
-    /// find it any more. Any other may be a child that is only starting a program. Its close makes its parent known as one.
+    /// find it any more. Any other may be a child that is only starting a program. A parent is known by its child's close.
     pub fn note_close(
         &self,
         id: Serial,
@@ -213,7 +213,7 @@ impl Callers {
         let (is_lost, is_shared) = (family.lost.is_some(), family.shared.is_some());
         let is_in_doubt = is_lost || now >= table.sessions.get(family.file.volume).1;
         drop(table);
-        let is_parent = || self.write().processes.watch(process, self.host()).is_named();
+        let is_parent = || self.write().note_closer(id, process, now, self.host());
         let mut has_lost = false;
         if is_in_doubt && self.host().is_prober(process) {
             return false;

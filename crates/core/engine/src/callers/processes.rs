@@ -29,6 +29,8 @@ pub(super) struct Process {
     is_marked: bool,
     /// The families of which it is a head.
     pub leads: SmallVec<[Serial; 4]>,
+    /// Those whose open files it has closed while they were lost or in doubt, and when it last did.
+    pub closed: Vec<(Serial, Instant)>,
     pub looks: Looks,
     pub loss: Loss,
 }

@@ -292,19 +292,36 @@ fn the_child_of_a_process_that_is_sent_a_flock_after_its_loss_is_fenced() {
 
 #[test]
 fn a_process_that_is_sent_a_lost_flock_and_closes_it_uninspected_leaves_its_child_in_the_family() {
+    for child_closes_first in [true, false] {
+        let rig = &mut Rig::new();
+        let (dispatcher, worker) = (rig.create(D), rig.create(D));
+        let older = rig.fork(worker);
+        rig.run(SECOND / 10);
+        take(rig, dispatcher, Kind::Flock);
+        lose_locks(rig, Fault::Cut);
+        rig.searches = false;
+        let job = rig.fork(worker);
+        let closers = if child_closes_first { [job, worker] } else { [worker, job] };
+        for Open { pid, .. } in closers {
+            close(rig, Open { pid, ..dispatcher });
+        }
+        rig.run(SECOND / 10);
+        let later = rig.fork(worker);
+        assert_eq!([job, older, later].map(|it| is_fenced(rig, it)), [true, false, false]);
+    }
+}
+
+#[test]
+fn a_holder_that_has_been_told_and_keeps_its_flock_open_may_start_scripts() {
     let rig = &mut Rig::new();
-    let (dispatcher, worker) = (rig.create(D), rig.create(D));
-    let older = rig.fork(worker);
-    rig.run(SECOND / 10);
-    take(rig, dispatcher, Kind::Flock);
+    let holder = rig.create(D);
+    take(rig, holder, Kind::Flock);
     lose_locks(rig, Fault::Cut);
-    rig.searches = false;
-    let job = rig.fork(worker);
-    close(rig, Open { pid: job.pid, ..dispatcher });
-    close(rig, Open { pid: worker.pid, ..dispatcher });
-    rig.run(SECOND / 10);
-    let later = rig.fork(worker);
-    assert_eq!([job, older, later].map(|it| is_fenced(rig, it)), [true, false, false]);
+    assert!(is_fenced(rig, holder));
+    let script = rig.fork(holder);
+    close(rig, script);
+    let command = rig.fork(script);
+    assert!(!is_fenced(rig, command) && !is_fenced(rig, script));
 }
 
 /// `YL1`.
