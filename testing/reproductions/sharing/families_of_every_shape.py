@@ -148,6 +148,11 @@ class Family:
         (who or self.head).must(f"take({self.kind!r}, {self.lock!r})")
         return who or self.head
 
+    def take_by_a_child(self):
+        """Has the head open the lock's file, and leave the locking to a child that keeps it."""
+        self.head.must(f"(lock := os.open({self.lock!r}, os.O_RDWR))")
+        self.take(self.head.fork(True))
+
     def give_up(self):
         self.head.must(f"give_up({self.kind!r}, {self.lock!r})")
 
@@ -424,6 +429,24 @@ def scripts_orphan_after_the_loss(it):
     return child
 
 
+@member(["flock"])
+def child_of_an_opener_that_has_closed(it):
+    it.take_by_a_child()
+    child = it.head.fork()
+    it.head.must("drop()")
+    yield
+    return child
+
+
+@member(["flock"])
+def orphan_of_an_opener(it):
+    it.take_by_a_child()
+    child = it.head.fork()
+    it.head.kill()
+    yield
+    return child
+
+
 @member(SHARED)
 def child_of_a_taker_that_has_closed(it):
     it.take().fork(True)
@@ -543,6 +566,29 @@ def stranger_born_before_the_lock(it):
     time.sleep(0.05), it.take()
     yield
     return child
+
+
+@stranger(["flock"])
+def stranger_born_of_an_opener_before_the_lock(it):
+    child = it.head.fork()
+    time.sleep(0.05), it.take_by_a_child(), it.head.kill()
+    yield
+    return child.fork()
+
+
+@stranger(["flock"])
+def stranger_born_of_an_opener_after_its_close(it):
+    it.take_by_a_child(), it.head.must("drop()"), time.sleep(0.05)
+    child = it.head.fork()
+    yield
+    return child
+
+
+@stranger(["flock"])
+def stranger_once_an_opener_has_closed(it):
+    it.take_by_a_child(), it.head.must("drop()")
+    yield
+    return it.head
 
 
 @stranger()

@@ -339,6 +339,16 @@ impl Callers {
         self.write().families.get_mut(id).is_at_large = true;
     }
 
+    /// Takes a head whose part had ended under an earlier daemon. Its exit must be reported.
+    pub fn recall_head(&self, id: Serial, process: ProcessId, until: Instant) {
+        let mut table = self.write();
+        let family = table.families.get_mut(id);
+        if family.taken.at <= until && family.head(process).is_none() {
+            table.add_head(id, process, self.host());
+            table.families.get_mut(id).end_part(process, false, until);
+        }
+    }
+
     /// Notes that a lock is lost. Gives the live heads that still had it, which count as fenced for that.
     pub fn lose_lock(&self, id: Serial, ends_unseen: bool) -> Vec<ProcessId> {
         let table = &mut *self.write();

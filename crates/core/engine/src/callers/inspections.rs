@@ -201,6 +201,7 @@ impl Callers {
     ///
     /// If the lock is lost or in doubt, an opener, a parent or an exiting process becomes a head first, since no search may
     /// find it any more. Any other may be a child that is only starting a program. A parent is known by its child's close.
+    /// The opener of a `flock` becomes a head at any time, since the lock may outlast its part.
     pub fn note_close(
         &self,
         id: Serial,
@@ -212,12 +213,13 @@ impl Callers {
         let family = &table.families.by_id[&id];
         let (is_lost, is_shared) = (family.lost.is_some(), family.shared.is_some());
         let is_in_doubt = is_lost || now >= table.sessions.get(family.file.volume).1;
+        let is_flock = family.shared.is_some_and(|it| it.owner.is_none());
         drop(table);
         let is_parent = || self.write().note_closer(id, process, now, self.host());
         let mut has_lost = false;
         if is_in_doubt && self.host().is_prober(process) {
             return false;
-        } else if is_in_doubt
+        } else if (is_in_doubt || (is_flock && is_opener))
             && is_shared
             && process.pid != 0
             && (is_opener || is_parent() || self.host().is_exiting(process))

@@ -32,7 +32,8 @@ pub(super) enum RecoveryEntry {
     Newest(VolumeId, Handle),
     /// As [`Self::Lock`], for a lock that [is its process's own](Locker::is_own).
     OwnLock(VolumeId, Locker),
-    /// The taker of this handle's lock has closed a descriptor for it.
+    /// The taker of this handle's lock has closed a descriptor for it. Since version 5 that may be the opener of a `flock`,
+    /// whose [`ProcessId`] and time of closing then follow.
     Left(VolumeId, Handle),
     /// As [`Self::Lock`], for an `fcntl` lock with [this owner](Locker::owner). Its [thread](Locker::thread) may follow.
     RangeLock(VolumeId, Locker, u64),
@@ -129,6 +130,9 @@ fn golden() {
     emberfs_golden::Golden::new("recovery-table").postcard::<RecoveryEntry>("entry").check();
     emberfs_golden::Golden::new("lock-thread")
         .postcard::<Option<emberfs_types::Task>>("suffix")
+        .check();
+    emberfs_golden::Golden::new("lock-left")
+        .postcard::<(ProcessId, emberfs_types::Instant)>("suffix")
         .check();
     emberfs_golden::Golden::new("lock-taken").postcard::<crate::callers::Taken>("suffix").check();
 }

@@ -152,6 +152,7 @@ impl<L: RecoveryTable> Writers<L> {
         let earlier = self.locks.get(call.file, owner).map(|it| it.family);
         let locker = self.new_locker(call, (owner, is_own), taken);
         let locker = self.begin_family(call.file, locker, earlier);
+        self.recall_opener(locker);
         let older = self.locks.by_owner.insert((call.file, owner), (locker, slot));
         self.free(older.map(|(_, slot)| slot));
     }

@@ -29,13 +29,22 @@ pub(super) struct LostLocks {
     /// The volumes whose locks are in doubt, and await a search.
     doubted: BTreeSet<VolumeId>,
     searched: Instant,
-    /// The open files with a lock, held or lost, whose taker has closed a descriptor for them.
-    pub left: BTreeMap<Handle, Option<Slot>>,
+    /// The open files with a lock, held or lost, whose taker or opener has closed a descriptor for them.
+    pub left: BTreeMap<Handle, Left>,
+}
+
+#[derive(Default)]
+pub(super) struct Left {
+    pub slot: Option<Slot>,
+    /// The opener of a `flock`, and when it last closed the file, as an earlier daemon stored them.
+    pub opener: Option<(ProcessId, Instant)>,
 }
 
 impl LostLocks {
-    pub fn takers(&self) -> impl Iterator<Item = ProcessId> {
-        self.by_file.values().filter_map(|it| it.0.process)
+    /// The heads that the next daemon knows from the recovery table.
+    pub fn heads(&self) -> impl Iterator<Item = ProcessId> {
+        let openers = self.left.values().filter_map(|it| Some(it.opener?.0));
+        self.by_file.values().filter_map(|it| it.0.process).chain(openers)
     }
 
     fn on(&self, file: FileId) -> impl Iterator<Item = Locker> {
@@ -148,19 +157,51 @@ impl<L: RecoveryTable> Writers<L> {
                 self.fence_loser(process, file.volume);
             }
         }
-        if left.iter().any(|it| it.process == Some(process))
-            && self.handles.file(handle).is_some()
-            && !self.lost.left.contains_key(&handle)
+        let has_flock = left.iter().any(|it| !it.is_own && it.owner.is_none());
+        let is_dated = is_opener && has_flock && process.pid != 0 && self.version >= Version::V5;
+        let is_taker = left.iter().any(|it| it.process == Some(process));
+        if self.handles.file(handle).is_some()
+            && (is_dated || (is_taker && !self.lost.left.contains_key(&handle)))
         {
-            let entry = RecoveryEntry::Left(file.volume, handle);
-            let slot = self.reserve_for_lock(call.caller.uid).inspect(|it| self.put(it, &entry));
-            self.lost.left.insert(handle, slot);
+            self.store_left(call, handle, is_dated.then_some((process, self.now)));
+        }
+    }
+
+    fn store_left(&mut self, call: &Call, handle: Handle, opener: Option<(ProcessId, Instant)>) {
+        let entry = RecoveryEntry::Left(call.file.volume, handle);
+        let Some(slot) = self.reserve_for_lock(call.caller.uid) else {
+            self.lost.left.entry(handle).or_default();
+            return;
+        };
+        match opener {
+            Some(opener) => self.put_with(&slot, &entry, opener),
+            None => self.put(&slot, &entry),
+        }
+        let older = self.lost.left.entry(handle).or_default().slot.replace(slot);
+        self.free(older);
+    }
+
+    /// Takes an earlier daemon's entry. Of two for one open file, the one with the later close counts.
+    pub(super) fn recover_left(&mut self, handle: Handle, suffix: &[u8], slot: Slot) {
+        let mut other = Left { slot: Some(slot), opener: postcard::from_bytes(suffix).ok() };
+        let left = self.lost.left.entry(handle).or_default();
+        if other.opener >= left.opener {
+            std::mem::swap(left, &mut other);
+        }
+        self.free(other.slot);
+    }
+
+    /// Gives a `flock` that an earlier daemon held its opener as a head, if that had closed the file since.
+    pub(super) fn recall_opener(&self, locker: Locker) {
+        let flock = locker.handle.filter(|_| !locker.is_own && locker.owner.is_none());
+        if let Some((opener, until)) = flock.and_then(|it| self.lost.left.get(&it)?.opener) {
+            self.callers.recall_head(locker.family, opener, until);
         }
     }
 
     pub(super) fn close_lost_locks(&mut self, file: FileId, handle: Handle) {
         let left = self.lost.left.remove(&handle);
-        self.free(left.flatten());
+        self.free(left.and_then(|it| it.slot));
         for Locker { family, .. } in self.lost.on(file).collect::<Vec<_>>() {
             let (locker, slot) = self.lost.by_file.get_mut(&(file, family)).expect("it is listed");
             if locker.handle.take_if(|it| *it == handle).is_some() {

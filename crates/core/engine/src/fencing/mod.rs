@@ -137,7 +137,7 @@ impl<L: RecoveryTable> Writers<L> {
         }));
         processes.extend(self.changes.authors());
         processes.extend(self.lockers().flatten());
-        processes.extend(self.lost.takers());
+        processes.extend(self.lost.heads());
         processes.into_iter().collect()
     }
 

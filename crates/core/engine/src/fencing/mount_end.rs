@@ -54,7 +54,8 @@ pub fn end_mount(
             continue;
         };
         match entry {
-            RecoveryEntry::Open(handle, _) if kept.contains(&handle) => {}
+            RecoveryEntry::Open(handle, _) | RecoveryEntry::Left(_, handle)
+                if kept.contains(&handle) => {}
             // The next mount numbers its calls afresh, and none of them repeats this open.
             RecoveryEntry::OpenedIn(handle, file, _) if kept.contains(&handle) => {
                 let open = postcard::to_stdvec(&RecoveryEntry::Open(handle, file));

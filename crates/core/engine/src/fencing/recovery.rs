@@ -112,7 +112,7 @@ impl<L: RecoveryTable> Writers<L> {
                 RecoveryEntry::OwnLock(volume, locker) => {
                     locks.push((volume, Locker { is_own: true, ..completed(locker, None) }, slot));
                 }
-                RecoveryEntry::Left(_, handle) => _ = this.lost.left.insert(handle, Some(slot)),
+                RecoveryEntry::Left(_, handle) => this.recover_left(handle, suffix, slot),
                 RecoveryEntry::LostLock(_, locker) => {
                     lost_locks.push((None, completed(locker, None), slot));
                 }
@@ -161,6 +161,7 @@ impl<L: RecoveryTable> Writers<L> {
             let open = locker.handle.and_then(|it| this.handles.file(it));
             let file = open.unwrap_or_else(|| FileId::root_of(volume));
             let locker = this.begin_family(file, locker, None);
+            this.recall_opener(locker);
             this.lose_lock(file, locker, slot);
         }
         this.store_fences();

@@ -383,19 +383,78 @@ fn the_child_of_a_process_that_is_sent_a_flock_waits_while_that_is_in_doubt() {
     data.call(stranger, write("sound")).unwrap();
 }
 
-/// `TL3i`.
-#[test]
-#[should_panic(expected = "the child has escaped its family")]
-fn known_bug_a_sharer_that_left_a_flock_before_its_loss_keeps_its_children_in_the_family() {
-    let rig = &mut Rig::new();
-    let shell = rig.create(D);
+/// Has a shell open a file, and start `flock`, a keeper of the descriptor and a child without it. Gives the child.
+fn share_flock(rig: &mut Rig, shell: Open) -> Open {
     let (flock, keeper) = (rig.fork(shell), rig.fork(shell));
     take(rig, flock, Kind::Flock);
-    let child = rig.fork(shell);
     rig.inherited = vec![(keeper.pid, shell.handle)];
-    close(rig, shell);
-    rig.exit(shell);
-    lose_locks(rig, Fault::Crash);
+    rig.fork(shell)
+}
+
+/// `TL3i`.
+#[test]
+fn an_opener_that_left_a_flock_before_its_loss_keeps_its_children_in_the_family() {
+    for fault in [Fault::Cut, Fault::Crash, Fault::LaterCrash] {
+        for exits in [false, true] {
+            println!("{fault:?}, exits: {exits}");
+            let rig = &mut Rig::new();
+            let shell = rig.create(D);
+            let older = rig.fork(shell);
+            let early = share_flock(rig, shell);
+            // It has two descriptors.
+            close(rig, shell);
+            rig.run(SECOND / 10);
+            let child = rig.fork(shell);
+            close(rig, shell);
+            rig.run(SECOND / 10);
+            let (later, olders_child) = (rig.fork(shell), rig.fork(older));
+            exits.then(|| rig.exit(shell));
+            lose_locks(rig, fault);
+            for member in [early, child] {
+                assert!(is_fenced(rig, member), "the child has escaped its family");
+            }
+            rig.reload(D);
+            for free in
+                [older, olders_child, later, child].into_iter().chain((!exits).then_some(shell))
+            {
+                assert!(!is_fenced(rig, free), "{}", free.pid);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_opener_is_no_head_of_its_childs_own_lock_or_of_a_flock_that_follows_its_close() {
+    for fault in [Fault::Cut, Fault::Crash, Fault::LaterCrash] {
+        for kind in [Kind::Fcntl, Kind::Flock] {
+            let rig = &mut Rig::new();
+            let server = rig.create(D);
+            let worker = rig.fork(server);
+            take(rig, worker, kind);
+            let other = rig.fork(server);
+            close(rig, server);
+            if kind == Kind::Flock {
+                rig.call(worker, set(LockOwner::Flock(worker.handle), LockMode::Unlocked)).unwrap();
+                rig.run(SECOND / 10);
+                take(rig, worker, kind);
+            }
+            lose_locks(rig, fault);
+            assert!(!is_fenced(rig, other) && !is_fenced(rig, server), "{fault:?}, {kind:?}");
+        }
+    }
+}
+
+/// `TL3j`.
+#[test]
+#[should_panic(expected = "the child has escaped its family")]
+fn known_bug_a_sharer_that_left_a_flock_which_it_had_not_opened_keeps_its_children_in_the_family() {
+    let rig = &mut Rig::new();
+    let taker = rig.create(D);
+    let sharer = rig.fork(taker);
+    take(rig, taker, Kind::Flock);
+    let child = rig.fork(sharer);
+    close(rig, sharer);
+    lose_locks(rig, Fault::Cut);
     assert!(is_fenced(rig, child), "the child has escaped its family");
 }
 
