@@ -458,6 +458,22 @@ fn known_bug_a_sharer_that_left_a_flock_which_it_had_not_opened_keeps_its_childr
     assert!(is_fenced(rig, child), "the child has escaped its family");
 }
 
+/// `TL3m`.
+#[test]
+#[should_panic(expected = "the child has escaped its family")]
+fn known_bug_a_told_takers_children_stay_members_through_a_crash_before_any_search() {
+    let rig = &mut Rig::new();
+    let taker = rig.create(D);
+    take(rig, taker, Kind::Flock);
+    let child = rig.fork(taker);
+    rig.searches = false;
+    lose_locks(rig, Fault::Crash);
+    if is_fenced(rig, taker) {
+        lose_locks(rig, Fault::Crash);
+    }
+    assert!(is_fenced(rig, child), "the child has escaped its family");
+}
+
 /// `NL2e`.
 #[test]
 fn a_read_fails_after_its_process_has_taken_a_lost_lock_out_of_a_socket() {
