@@ -50,3 +50,8 @@ A cluster costs about 2.5 core-seconds to start. One under load costs three core
 - **28 tests at once.** The cores were saturated for minutes, and case PR6 missed a deadline in one of two runs. There are now 26, and the cases with bursts reserve six cores.
 - **`mount -o loop`.** It first opens every loop device, and other tests make theirs hang. We saw no failure from that.
 - **Debian's S3 servers.** We found only Ceph's gateway, which needs a Ceph cluster. conda-forge has SeaweedFS, but Debian 12 has no micromamba, so the wheel remains for machines without it.
+
+## A limit that is not cores
+
+With 26 cluster tests at once, about 117 nodes were running at the peak, and each has a fanotify group. Linux allows a user 128, and five more clusters beside the suite made several tests fail to start.
+So ten cores now stay free, and 22 tests run at once. In the same run case PR5 missed its 20 s for setting up, beside a build on sixteen cores. That step takes 7.6 s beside the suite alone, and 7.7 s on release 0.5.
