@@ -47,9 +47,22 @@ A cluster costs about 2.5 core-seconds to start. One under load costs three core
 - **tmpfs.** There the journal is mapped and never flushed, and a read of a segment never waits. No cluster test would have run the code that users run.
 - **Pinning each test to four cores.** It halved the processor time of the long `posix` scenarios (pjdfstest 413 s to 169, and 65,000 names 171 to 74) at about the same length. But with fewer than six cores a node
   does not poll and has one engine thread, so the saving is code that is no longer tested. It is the next thing to consider, for some of the four ways in.
-- **28 tests at once.** The cores were saturated for minutes, and case PR6 missed a deadline in one of two runs. There are now 26, and the cases with bursts reserve six cores.
+- **28 tests at once.** The cores were saturated for minutes, and case PR6 missed a deadline in one of two runs. With 26, PR5 could not set up on a machine that had other work too.
+  There are now 22, and the cases with bursts reserve six cores.
 - **`mount -o loop`.** It first opens every loop device, and other tests make theirs hang. We saw no failure from that.
 - **Debian's S3 servers.** We found only Ceph's gateway, which needs a Ceph cluster. conda-forge has SeaweedFS, but Debian 12 has no micromamba, so the wheel remains for machines without it.
+
+### Where it stands
+
+The target is missed, and the packing has not had three clean runs. Each row is one pass over the cluster tests on a quiet machine, in thirds, so its time includes three tails.
+
+| commit | tests at once | the thirds, in s | failures |
+| --- | ---: | --- | --- |
+| 44dbb9e9, with the first packing | 28 | 332, 359, 256 | RC1b |
+| a1c732d2 | 26 | 351, 409, 249 | RC1b, NL2e, BC2 |
+
+With ten or eleven minutes for the first stage, that is about 27 minutes. We have not timed 22 at once, and expect 30. [The failures](flaky-tests.md#failures-while-the-tests-were-packed) have their own page.
+No packing can reach 20 minutes, because the processors are the limit. What is left is to do less work: less polling where it is not the subject, a cheaper start of a node, and fewer builds of the workspace, which is now compiled four times.
 
 ## A limit that is not cores
 

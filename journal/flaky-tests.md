@@ -113,3 +113,15 @@ None has been traced, and the tests are unchanged. The load average was about 80
 
 The test failed again, with 176,092 bytes. 44dbb9e9 took about 154,000, and the new code 175,100 to 177,000. A new warning about symbolic links had opened the index once more.
 The restore now reports a link from the index that it has open. The test is unchanged.
+
+## Failures while the tests were packed
+
+No test's assertions or limits were changed for these.
+
+- **RC1b** failed in all six runs on Linux 6.18, three of them on an idle machine, and in none of 400 on 7.3. The search for the end of a gap in the index opens the damaged table about 3,900 times,
+  and XFS logs a dump each time. That 6.18 wrote to its serial console synchronously and the 7.3 did not, which we take to be why the start took over 30 s. We first blamed the packing.
+  The case now runs alone, which protects the others but does not fix it. The search should not open a table again that has failed to open.
+- **PR5** could not set up once, in a minute when every test was several times slower than usual. A build on sixteen cores was running, and so was RC1b. We did not tell the two apart.
+- **PR6** gave 28 of its 30 bystanders `EIO` once, with 28 tests at once on a virtual machine that was short of its host's processors. It now reserves six cores, and has passed twice since.
+- **NL2e** failed once at a1c732d2: the worker's read succeeded. It has not been traced.
+- **BC2** failed once there, and once on crowded cores: 10 of 95 deliveries, and 3 of 99, failed as the node stopped. Both came after the gate got its holder. It has not been traced.
