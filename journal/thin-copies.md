@@ -106,9 +106,10 @@ The storm passed its 300 seeds. Storing the horizon in the journal then shifted 
 | 40 | T was being filled in when A was emptied. C had the horizon's record, and could never import from T. | Rule 4 rested on the membership, which no longer named the seat. |
 | 135 | An import skipped a chunk. | The test's own shared area cut its old records off when a refill began. The real one overwrites them. |
 | 241 | An owner's return ended although the map had an older membership. No write was at risk. | The restored entry named the same three nodes. That could not happen while no copy returned within an epoch. The versions are now compared too. |
-| 1451 | A primary began to serve with no record left to replay, not even its no-op record. | It had led as a thin copy, digested that record, and only then become able to serve. The engine takes the epoch's inode numbers from that record. |
+| 1451 | A primary began to serve with no record left to replay, not even its no-op record. | It had led as a thin copy, digested that record, and only then become able to serve. The engine takes the epoch's inode numbers from that record, so such a primary now steps down. |
 
-So a few hundred seeds are not enough for this protocol.
+So a few hundred seeds are not enough for this protocol. With the fixes, seeds 0 to 5,099 pass.
+By our reading, an incomplete primary that imports its own no-op record could reach the state of seed 1451 without any thin copy. No test has shown that.
 
 ## On real nodes
 
@@ -126,12 +127,12 @@ It did not try sites, a restore of etcd, Dovecot or large volumes.
 No daemon lends a seat yet, so no encoding that is stored or sent differs. Two rules apply to every cluster already, and both only wait a little longer.
 A new copy must have reached the horizon, and a replica that learns a membership from elsewhere counts as having it only once its primary has sent it too.
 
-**The code in the tree still has the faults of seeds 1008, 40, 241 and 1451.** Only a thin copy can meet them. [thin-copies.patch](thin-copies.patch) fixes the first three, and turns thin copies on:
+**The code in the tree still has the faults of seeds 1008, 40, 241 and 1451.** We have seen them only beside a thin copy. [thin-copies.patch](thin-copies.patch) fixes them, and turns thin copies on:
 
     git apply -3 journal/thin-copies.patch && make golden && scripts/known-issues
 
 It adds `thin_after_s`, the horizon in the journal, a second hash for `fsck`, the words of `status` and `accept-loss`, the manual, and cases C1a to C1f.
-The simulator's whole suite has not run with it, and the independent test was of an earlier form. Before it lands, run both again, and the storm and `emberfs-sim --thin --packs` for tens of thousands of seeds. Then:
+Replication's tests pass with it. The simulator's whole suite has not run with it, and the runs on real nodes came before these fixes. Before it lands, run both again, and the storm and `emberfs-sim --thin --packs` for tens of thousands of seeds. Then:
 
 1. **Speed.** A thin copy is made by today's import, at about 50,000 files a second, and is paced like a rebuild. Raw rows in key order should reach 200,000. Neither that nor the cost to the fsync's p99 has been measured, nor a site's loss at 48 nodes.
 2. **`accept-loss`** cannot reseat the owner. If C and T are both destroyed, empty servers must first take their numbers, as for any two lost copies. If it gives up writes that the owner has digested, rule 12 does not work.
