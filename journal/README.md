@@ -594,6 +594,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [RT6. After a cancelled rebuild, `disk drain` and `disk replace` did not end](bugs/rt6-cancelled-rebuild-blocks-a-drain.md)
 - [BC1. In an upgrade from 0.3 on virtual machines, processes without a lock got `EIO`](bugs/bc1-guests-refuse-bystanders.md)
 - [BC2. A daemon that had started from its cache said that it was healthy](bugs/bc2-healthy-before-the-listing.md)
+- [BC2b. A repeated claim held up a node's other claims](bugs/bc2b-repeated-claim.md)
 - [`give-up` succeeded on a node that was itself cut off](bugs/give-up-from-a-cut-off-node.md)
 - [RT7. On a narrow link, `disk replace` fetched the same bytes for ever](bugs/rt7-refill-on-a-narrow-link.md)
 - [CM2. A refused `give-up` of several nodes had given up some](bugs/cm2-refused-give-up-acts.md)

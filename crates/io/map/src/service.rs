@@ -424,6 +424,10 @@ impl Shared {
     fn conclude(&self, queued: &Queued, outcome: Result<MapEvent, Error>) -> bool {
         match outcome {
             Ok(event) => {
+                // The watch may bring this entry only after the next batch has left.
+                if let MapEvent::Swapped(entry) | MapEvent::Read(entry) = &event {
+                    self.lock().queue.note_entry(entry);
+                }
                 if { self.lock().pending.remove(&queued.id) }.is_some() {
                     self.emit(event);
                 }
