@@ -68,3 +68,5 @@ No packing can reach 20 minutes, because the processors are the limit. What is l
 
 With 26 cluster tests at once, about 93 nodes were running at the peak, and each has a fanotify group. Linux allows a user 128. Six forgotten clusters and five to nine others beside the suite made 13 tests fail to start.
 So ten cores now stay free, and 22 tests run at once. In the same run case PR5 missed its 20 s for setting up, beside a build on sixteen cores. That step takes 7.6 s beside the suite alone, and 7.7 s on release 0.5.
+
+At that width the whole suite passed once, at 9c4819d5, in 23 minutes, of which the cluster tests took 17.7. The tools were cached, and the dependencies compiled.

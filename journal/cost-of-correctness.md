@@ -28,3 +28,20 @@ We measured 270774ff and then ca98e050 in the same way, each in turn with 1156de
 
 The host was busy in the first pair. Its worst run of 270774ff had a p99 of 4.7 ms and 729 deliveries a second, and its warm-up only 503.
 Dovecot's rate has not moved since a54739b8. The median on disk is now nearly twice that of 1156deb3. The repairs that came after ca98e050 were not measured.
+
+## The fixes since release 0.5
+
+We ran `scripts/scorecard` on 44dbb9e9 and 9c4819d5 alternately, three times each, on 32 idle cores. The optimizer's profile had not been trained again. No change is clear, since the ranges overlap.
+
+| | 44dbb9e9 | 9c4819d5 |
+| --- | --- | --- |
+| write + fsync on disk: median, ms | 1.03, 0.95, 1.14 | 1.03, 0.92, 1.10 |
+| its p99 | 3.25, 4.19, 8.25 | 2.45, 2.98, 5.05 |
+| its worst second | 4.6, 8.4, 1,384 | 3.7, 3.9, 7.3 |
+| ext4's p99 | 1.68, 1.26, 1.53 | 2.04, 1.85, 1.60 |
+| on tmpfs: median | 0.185, 0.180, 0.192 | 0.192, 0.190, 0.197 |
+| its p99 | 0.53, 0.51, 0.49 | 0.52, 0.50, 0.53 |
+| Dovecot's deliveries a second, on disk | 897, 912, 861 | 896, 874, 923 |
+| with an untrusted clock | 617, 615, 598 | 573, 561, 637 |
+
+The median on tmpfs was 5 to 10 µs higher in each pair. We did not trace release 0.5's bad second.

@@ -49,3 +49,14 @@ We read samples of the breaches beside the timelines. None has a control, so we 
 3. **In 15 cases a watcher heard neither of a delivery nor of a rescan within 10 s.** We traced three, on three nodes, and each got its rescan 10.5 to 12.4 s after the delivery.
    Each watcher was getting a few events a second throughout. Two of those deliveries came 5 s after the last fault had ended. That fits Y2, on a starved machine, but the tenth check had no such case at a similar load.
    Run `random-plan 3110402 120 all` on a quiet machine, beside 44dbb9e9, before trusting that explanation.
+
+## Two more runs, at 9c4819d5
+
+Both ran at once, beside sixteen nearly idle clusters. Neither had a loss, a stale read, a late call or a late inotify event. Each broke `available` once, which we have not traced. We ran no control on release 0.5.
+
+| plan | clock | calls | longest wait, s | the needless `EIO` |
+| --- | --- | --- | --- | --- |
+| `random-plan 3110402 110 all` | trusted | 923,000 | 4.51 | A rename on node 1's bare mount, after 4.4 s, with node 4 frozen and node 5 down |
+| `random-plan 4110101 110 all` | untrusted | 887,000 | 4.60 | A lock holder's append on node 5, after 1.7 s, with node 1 down and nodes 2 and 3 cut apart |
+
+The first is not the run that is asked for above, which had an untrusted clock.
