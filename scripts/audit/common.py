@@ -23,6 +23,7 @@ class Site:
         site = json.loads(Path(path).read_text())
         self.servers, self.etcd, self.observer = site["servers"], site["etcd"], site["observer"]
         self.data, self.work = Path(site["data"]), Path(site["work"])
+        self.journals = Path(site.get("journals", site["data"]))
         self.certificates = Path(site["certificates"])
         self.node = self.servers.index(host) + 1 if host in self.servers else None
         self.out = self.work / "out"

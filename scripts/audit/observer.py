@@ -116,6 +116,8 @@ def enroll(site, options):
     run(*etcdctl, "user", "add", "root", "--no-password", check=False)
     run(*etcdctl, "auth", "enable")
     options = f"--dir cluster --mount {MOUNT} --data-dir {site.data}/emberfs {options}"
+    if site.journals != site.data:
+        options += f" --log-dir {site.journals}/emberfs"
     for node in range(1, len(site.servers) + 1):
         run("emberfs", "enroll", node, *options.split())
         with tarfile.open(f"{node}.tar", "w") as archive:

@@ -34,6 +34,7 @@ def configure(site, tables=""):
     """Erases this server's data, and makes it a node of the cluster that was last prepared."""
     site.erase()
     shutil.rmtree(site.data / "emberfs", ignore_errors=True)
+    shutil.rmtree(site.journals / "emberfs", ignore_errors=True)
     tarfile.open(fileobj=io.BytesIO(site.download(f"{site.node}.tar"))).extractall(site.work)
     config = site.work / "etc/config.toml"
     paths = f'pid_file = "{site.work}/pid"\nruntime_dir = "{RUNTIME_DIR}"'

@@ -143,7 +143,7 @@ impl Comparison {
             mailboxes: self.mailboxes,
             rate: 0,
             keep: true,
-            common: Common { seconds, warmup: 0, json: false },
+            common: Common { seconds, warmup: 0, json: false, cue: false },
         }
     }
 }

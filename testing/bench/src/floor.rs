@@ -1,12 +1,13 @@
 //! `bench floor`: only the unavoidable work of a replicated fsync. Speed targets are ratios to it.
 //!
 //! Writers hand 1 to 8 KB to a node through shared memory. The node sends each batch to two replicas
-//! over loopback TCP, and all three copy it into a mapped file and `msync`. A write is done when the
-//! node and one replica have flushed it. The node and the replicas poll: three busy cores.
+//! over loopback TCP, and all three store it as the journal does: by one direct, durable write, or on
+//! tmpfs by a copy into a mapped file. A write is done when the node and one replica have stored it,
+//! and is timed from when it was due. The node and the replicas poll: three busy cores.
 //! The replicas can also be on other machines.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, IoSlice, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
@@ -19,8 +20,8 @@ use clap::value_parser;
 use memmap2::{Advice, MmapMut};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::io::Errno;
+use rustix::fs::{MemfdFlags, OFlags, fadvise, fcntl_setfl, fstatfs, memfd_create};
+use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 use rustix::net::{RecvFlags, recv};
 use rustix::thread::{CpuSet, futex, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
@@ -111,9 +112,8 @@ pub fn run(options: &Options) -> Result<()> {
     let mut node = Worker::spawn(&job(Role::Node(replicas)))?;
     node.receive::<()>()?;
 
-    // In a closed loop, writers are timed from when they wake: none of their lateness pads the floor.
     let (rate, of) = (options.rate.into(), options.processes);
-    let pace = Pace { rate, of, seed: rand::random(), ..Pace::FLAT_OUT };
+    let pace = Pace { rate, of, seed: rand::random(), closed_loop: false, ..Pace::FLAT_OUT };
     let writers = (0..of).map(|turn| job(Role::Writer(Pace { turn, ..pace })));
     let [measured] = load::measure(&[writers.collect()], options.common)?;
     if options.common.json {
@@ -165,7 +165,9 @@ fn pin(poller: Option<usize>) -> io::Result<()> {
 }
 
 struct Journal {
+    /// The file itself on tmpfs, and otherwise the memory that is written from.
     map: MmapMut,
+    disk: Option<File>,
     end: usize,
 }
 
@@ -175,22 +177,30 @@ impl Journal {
             File::options().read(true).write(true).custom_flags(libc::O_TMPFILE).open(dir);
         let mut file =
             unnamed.with_context(|| format!("cannot make a file in {}", dir.display()))?;
-        // Written beforehand so that a flush allocates nothing, and by the page so that the page
-        // cache holds no large folios, which would be flushed whole.
-        (0..JOURNAL / PAGE).try_for_each(|_| file.write_all(&[0; PAGE]))?;
+        // Written beforehand, so that a flush allocates nothing.
+        io::copy(&mut io::repeat(0).take(JOURNAL as u64), &mut file)?;
         file.sync_all()?;
-        let map = sys::map_unnamed(&file)?;
-        map.advise(Advice::PopulateRead)?;
-        Ok(Self { map, end: 0 })
+        let (map, disk) = if fstatfs(&file)?.f_type == libc::TMPFS_MAGIC {
+            (sys::map_unnamed(&file)?, None)
+        } else {
+            fcntl_setfl(&file, OFlags::DIRECT)?;
+            fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+            (MmapMut::map_anon(JOURNAL)?, Some(file))
+        };
+        map.advise(Advice::PopulateWrite)?;
+        Ok(Self { map, disk, end: 0 })
     }
 
     fn flush(&mut self, batch: &[u8]) -> io::Result<()> {
         if self.end + batch.len() > JOURNAL {
             self.end = 0;
         }
-        self.map[self.end..][..batch.len()].copy_from_slice(batch);
-        self.map.flush_range(self.end, batch.len())?;
-        self.end += batch.len().next_multiple_of(PAGE);
+        let pages = &mut self.map[self.end..][..batch.len().next_multiple_of(PAGE)];
+        pages[..batch.len()].copy_from_slice(batch);
+        if let Some(disk) = &self.disk {
+            pwritev2(disk, &[IoSlice::new(pages)], self.end as u64, ReadWriteFlags::DSYNC)?;
+        }
+        self.end += pages.len();
         Ok(())
     }
 }

@@ -36,6 +36,10 @@ pub fn now() -> Duration {
     clock_gettime(ClockId::Monotonic).try_into().expect("the monotonic clock is not negative")
 }
 
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("it is not negative")
+}
+
 /// The options that every benchmark has.
 #[derive(Clone, Copy, Debug, clap::Args, Serialize, Deserialize)]
 pub struct Common {
@@ -49,6 +53,10 @@ pub struct Common {
     #[arg(long)]
     #[serde(skip)]
     pub json: bool,
+    /// Print `ready`, and begin at the next line of standard input, so that several loads run together
+    #[arg(long)]
+    #[serde(skip)]
+    pub cue: bool,
 }
 
 impl Common {
@@ -105,6 +113,11 @@ pub trait Operation {
     /// The part that is.
     fn perform(&mut self) -> io::Result<()>;
 
+    /// When the last operation began its final `fsync`, if it is timed apart.
+    fn sync_began(&self) -> Option<Duration> {
+        None
+    }
+
     /// After the run, reads back the mail that only this worker knows about.
     fn verify(&mut self) -> Result<Checked> {
         Ok(Checked::default())
@@ -120,6 +133,8 @@ pub struct Outcome {
     pub first_error: Option<String>,
     pub missed: u64,
     pub checked: Checked,
+    /// What the worker used after the warm-up, with its polling and its own composing and checking.
+    pub processor_time: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -139,20 +154,24 @@ pub fn drive<O: Operation>(mut operation: O, pace: Pace, common: Common) -> Resu
     let closed_loop = pace.closed_loop || pace.rate <= 0.0;
     let deadline = start + common.length() + if closed_loop { Duration::ZERO } else { GRACE };
     let (mut outcome, mut samples) = (Outcome::default(), Vec::new());
-    let mut reported = start;
+    let (mut reported, mut used_when_warm) = (start, None);
     while let Some(arrival) = arrivals.next() {
         let (sequence, due) = (outcome.attempted, start + arrival);
         if now() >= deadline {
             outcome.missed = if closed_loop { 0 } else { 1 + arrivals.count() as u64 };
             break;
         }
+        if arrival.as_secs() >= common.warmup.into() {
+            used_when_warm.get_or_insert_with(processor_time);
+        }
         let Some(kind) = operation.choose_kind(arrival) else { continue };
         outcome.attempted += 1;
         let timed = operation.prepare(sequence).and_then(|bytes| {
             let began = wait_until(due, pace.spin);
             operation.perform()?;
-            let due = if closed_loop { began } else { due };
-            Ok((Sample::new(due.saturating_sub(start), due, began, now(), bytes), began))
+            let (due, end) = (if closed_loop { began } else { due }, now());
+            let sample = Sample::new(due.saturating_sub(start), due, began, end, bytes);
+            Ok((sample.with_sync(operation.sync_began().map(|it| end.saturating_sub(it))), began))
         });
         match timed {
             Ok((mut sample, began)) => {
@@ -170,6 +189,8 @@ pub fn drive<O: Operation>(mut operation: O, pace: Pace, common: Common) -> Resu
             }
         }
     }
+    outcome.processor_time =
+        used_when_warm.map_or(Duration::ZERO, |it| processor_time().saturating_sub(it));
     if O::IS_CROWD {
         worker::receive::<()>()?;
     }
@@ -217,6 +238,10 @@ pub fn measure<const N: usize>(groups: &[Vec<Job>; N], common: Common) -> Result
         }
     }
     workers[ready..].iter_mut().try_for_each(|(_, worker)| worker.receive::<()>())?;
+    if common.cue {
+        println!("ready");
+        io::stdin().read_line(&mut String::new())?;
+    }
     let start = now() + START_DELAY + START_DELAY_EACH * workers.len() as u32;
     workers.iter_mut().try_for_each(|(_, worker)| worker.send(&start))?;
 

@@ -5,11 +5,13 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rand::Rng;
 use rand_distr::Exp1;
 
+use crate::load;
 use crate::message::{self, Checked, Id, LEN_MAX, MAIL_LEN};
 
 const LOG: &str = "log";
@@ -74,12 +76,14 @@ impl Mailbox {
         File::options().append(true).open(self.path.join(LOG))
     }
 
-    pub fn write(&mut self, mut log: &File, id: Id, bytes: &[u8]) -> Result<()> {
+    /// Returns when the `fsync` began.
+    pub fn write(&mut self, mut log: &File, id: Id, bytes: &[u8]) -> Result<Duration> {
         message::append(&mut log, bytes)?;
+        let sync_began = load::now();
         log.sync_all()?;
         self.log.push(id);
         self.log_len += bytes.len() as u64;
-        Ok(())
+        Ok(sync_began)
     }
 
     pub fn deliver(&mut self, id: Id, bytes: &[u8]) -> Result<()> {

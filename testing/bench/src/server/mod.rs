@@ -58,6 +58,11 @@ fn is_burst(at: Duration) -> bool {
     at.as_secs() % 5 == 3
 }
 
+/// Which of a process's mailboxes is the busiest. Every two seconds, a quiet one takes over.
+fn busiest_at(at: Duration, mailboxes: usize) -> usize {
+    at.as_secs() as usize / 2 * (mailboxes / 3 + 1)
+}
+
 /// The arrivals in a second of a burst.
 fn peak_rate() -> f64 {
     MIX.iter().map(|it| it.2).sum::<f64>() + BURST_RATE

@@ -12,7 +12,7 @@ use rand_distr::Zipf;
 use serde::{Deserialize, Serialize};
 
 use super::mailbox::{Mailbox, delivery_len};
-use super::{Action, BURST_RATE, MIX, Options, is_burst, peak_rate};
+use super::{Action, BURST_RATE, MIX, Options, busiest_at, is_burst, peak_rate};
 use crate::load::{self, Operation, Pace};
 use crate::mailboxes::{ZIPF_EXPONENT, to_io};
 use crate::message::{Checked, Id};
@@ -65,6 +65,7 @@ struct Session {
     id: Id,
     bytes: Vec<u8>,
     log: Option<File>,
+    sync_began: Option<Duration>,
 }
 
 impl Session {
@@ -98,6 +99,7 @@ impl Session {
             id,
             bytes: Vec::new(),
             log: None,
+            sync_began: None,
         })
     }
 
@@ -108,7 +110,11 @@ impl Session {
         let other = other.filter(|_| self.rng.random_ratio(self.other_percent, 100));
         let path = other.unwrap_or(&mailbox.path);
         match self.action {
-            Action::Write => mailbox.write(self.log.as_ref().expect("open"), self.id, &self.bytes),
+            Action::Write => {
+                let log = self.log.as_ref().expect("open");
+                self.sync_began = Some(mailbox.write(log, self.id, &self.bytes)?);
+                Ok(())
+            }
             Action::Deliver => mailbox.deliver(self.id, &self.bytes),
             Action::Read if self.rng.random() => mailbox.read_message(path, message),
             Action::Read => mailbox.read_last_entry(path),
@@ -130,7 +136,8 @@ impl Operation for Session {
             drawn -= rate;
             drawn < 0.0
         })?;
-        self.mailbox = self.rng.sample(self.popularity) as usize - 1;
+        let rank = self.rng.sample(self.popularity) as usize - 1;
+        self.mailbox = (rank + busiest_at(arrival, self.mailboxes.len())) % self.mailboxes.len();
         if self.action == Action::Expunge {
             // Every mailbox keeps a message, to be read.
             let len = self.mailboxes.len();
@@ -141,7 +148,7 @@ impl Operation for Session {
     }
 
     fn prepare(&mut self, _: u64) -> io::Result<usize> {
-        self.log = None;
+        (self.log, self.sync_began) = (None, None);
         self.id.sequence += 1;
         let len = match self.action {
             Action::Write => {
@@ -157,6 +164,10 @@ impl Operation for Session {
 
     fn perform(&mut self) -> io::Result<()> {
         to_io(self.act().with_context(|| self.mailboxes[self.mailbox].path.display().to_string()))
+    }
+
+    fn sync_began(&self) -> Option<Duration> {
+        self.sync_began
     }
 
     fn verify(&mut self) -> Result<Checked> {

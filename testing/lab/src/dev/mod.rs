@@ -4,6 +4,7 @@
 //! that act on a running cluster find it through its directory alone: see [`Layout`].
 
 mod cluster;
+mod distance;
 mod faults;
 mod layout;
 mod prepare;
@@ -71,6 +72,9 @@ struct Options {
     /// Make each seek on a slow disk take this many milliseconds [default: 0]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(..=1000))]
     seek_ms: Option<u64>,
+    /// For this run, add this many microseconds to each round trip between two nodes
+    #[arg(long, value_name = "US", value_parser = clap::value_parser!(u64).range(..=1_000_000))]
+    round_trip_us: Option<u64>,
     #[command(flatten)]
     tuning: Tuning,
 }
