@@ -7,6 +7,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 
 - [What the benchmarks time](benchmarks.md)
 - [A benchmark of a server's whole load](server-load.md)
+- [Where the time goes, with every server loaded](where-the-time-goes.md)
 - [Where the tail of a server's load comes from](server-tail.md)
 - [The tail of a commit on disk](disk-tail.md)
 - [Background work in the tail of a commit](background-io.md)

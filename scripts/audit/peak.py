@@ -12,18 +12,28 @@ import urllib.error
 from collections.abc import Iterator
 from typing import Any
 
+import observer
 import outage
 import usage
 from common import MOUNT, Site, wait_for
 
 FLOOR_PORT = 7610
 WRITES_PER_SECOND = 3100
+# Each makes one call at a time, so fewer would limit the rate where a round trip takes 10 ms.
+PROCESSES = 256
 WARMUP_SECONDS = 2
 # From the last server's being ready until the start. They probe their idle disks and links meanwhile.
 LEAD_SECONDS = 5
 READY_SECONDS = 120
 
 Json = dict[str, Any]
+
+
+def prepare_peak(site: Site, *enroll_options: str) -> None:
+    """Enrolls the nodes with the default sizes of journal and cache."""
+    os.chdir(site.work)
+    (site.work / "run.json").write_text("{}")
+    observer.enroll(site, " ".join(enroll_options))
 
 
 def neighbour(site: Site, step: int) -> str:
@@ -33,7 +43,7 @@ def neighbour(site: Site, step: int) -> str:
 
 @contextlib.contextmanager
 def load_command(site: Site, load: str, percent: int) -> Iterator[list[str]]:
-    server = ["emberfs", "bench", "server", "--keep", "--mailboxes=2048", f"--percent={percent}"]
+    server = ["emberfs", "bench", "server", "--keep", "--mailboxes=2048", f"--percent={percent}", f"--processes={PROCESSES}"]
     with contextlib.ExitStack() as stack:
         if load == "emberfs":
             led = [it["path"][1:] for it in outage.status(MOUNT)["placements"] if it["primary"] == site.node]
@@ -44,12 +54,11 @@ def load_command(site: Site, load: str, percent: int) -> Iterator[list[str]]:
         elif load == "floor":
             floor = ["emberfs", "bench", "floor", f"--dir={site.journals}"]
             for step in (1, 2):
-                replica = stack.enter_context(subprocess.Popen([*floor, f"--listen=0.0.0.0:{FLOOR_PORT + step}"]))
-                stack.callback(replica.kill)
+                stack.enter_context(subprocess.Popen(["timeout", str(2 * READY_SECONDS), *floor, f"--listen=0.0.0.0:{FLOOR_PORT + step}"]))
             # Each server begins within a few seconds of its neighbours.
             time.sleep(LEAD_SECONDS)
             replicas = ",".join(f"{neighbour(site, step)}:{FLOOR_PORT + step}" for step in (1, 2))
-            yield [*floor, f"--replicas={replicas}", f"--rate={WRITES_PER_SECOND * percent // 100}"]
+            yield [*floor, f"--replicas={replicas}", f"--processes={PROCESSES}", f"--rate={WRITES_PER_SECOND * percent // 100}"]
         else:
             raise SystemExit(f"the load is emberfs, local or floor, and not {load}")
 
@@ -70,11 +79,11 @@ def peak(site: Site, name: str, load: str, percent: str, seconds: str) -> None:
         command += [f"--seconds={seconds}", f"--warmup={WARMUP_SECONDS}", "--cue", "--json"]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as bench:
             assert bench.stdin and bench.stdout
-            bench.stdout.readline()
+            is_ready = bench.stdout.readline() == "ready\n"
             site.upload(f"{name}-{site.node}.ready", b"")
             start = announced_start(site, name)
             at_rest = probes.measure(start - time.time())
-            with contextlib.suppress(BrokenPipeError):
+            if is_ready:
                 print(file=bench.stdin, flush=True)
             time.sleep(WARMUP_SECONDS)
             before = usage.read_counters()
@@ -91,6 +100,8 @@ def figures(report: Json) -> dict[str, float]:
     found = {f"write + fsync: {it[:-3].replace('_', ' ')}, ms": mail[it] / 1e3 for it in ("p50_us", "p99_us", "worst_second_p99_us")}
     for group in ("typical", "slowest"):
         found |= {f"{group}: {it[:-3]}, ms": value / 1e3 for it, value in (mail[group] or {}).items()}
+    for name in ("poll", "deliver") if "beside" in mail else ():
+        found[f"a {name}, once begun: p50, ms"] = mail["beside"][name]["service"]["p50_us"] / 1e3
     found |= {"writes a second": mail["ops_per_s"], "writes never begun": mail["missed"]}
     return found | {"cores: callers": mail["callers_cores"]} | dict(report["figures"])
 
@@ -121,4 +132,4 @@ def peak_table(site: Site, name: str, seconds: str) -> None:
     raise SystemExit(len(reports) < len(site.servers) or bool(wrong))
 
 
-VERBS = [peak, peak_table]
+VERBS = [prepare_peak, peak, peak_table]

@@ -30,7 +30,8 @@ def read_counters() -> dict[str, float]:
         with contextlib.suppress(OSError):
             program = (process / "comm").read_text().strip()
             for task in (process / "task").iterdir() if program == "emberfs" else []:
-                thread = (task / "comm").read_text()
+                # The daemon's main thread is its first engine thread.
+                thread = "engine" if task.name == process.name else (task / "comm").read_text()
                 group = next((name for start, name in THREADS.items() if thread.startswith(start)), "other threads")
                 running, queued, _ = map(int, (task / "schedstat").read_text().split())
                 found[f"cores: the node's {group}"] += running
