@@ -95,6 +95,7 @@ impl VolumeCopy {
         now: Instant,
     ) -> Self {
         let integrity = journal.metadata.as_ref().map(|it| it.integrity).unwrap_or_default();
+        let horizon = journal.metadata.as_ref().map(|it| it.horizon).unwrap_or_default();
         let members = Members::recover(journal.metadata.take(), &placement);
         let noted = journal.caught_up;
         let log =
@@ -127,7 +128,7 @@ impl VolumeCopy {
             log,
             committed: CommitIndex::new(stored.digested.index),
             everywhere: Index(0),
-            horizon: Horizon::default(),
+            horizon: Horizon::recover(horizon, now),
             area: Area::new(stored),
             is_bare: false,
             bare_reports: BareReports::default(),
@@ -202,7 +203,6 @@ impl VolumeCopy {
     pub fn advance(&mut self, cx: &mut Cx<'_>) {
         self.note_caught_up(cx);
         self.credit_checkpoint(cx);
-        self.commit_to_horizon();
         self.drop_unwritten(cx);
         self.saw_creation = self.saw_creation
             && self.recovery != RecoveryState::CaughtUp
@@ -217,6 +217,7 @@ impl VolumeCopy {
             deadline = deadline.min(self.release_early(cx));
         }
         deadline = deadline.min(self.report_if_joining(cx)).min(self.erase(cx));
+        deadline = deadline.min(self.store_horizon(cx));
         if self.write(cx).is_err() {
             deadline = deadline.min(cx.now + JOURNAL_RETRY);
         }
@@ -288,6 +289,7 @@ impl VolumeCopy {
                 (fetch.wanted.resume, fetch.wanted.horizon) = (Some(point), horizon);
                 self.handle_fetch(cx, from, &fetch, None);
             }
+            Topic::Committed(position) => self.handle_committed(position),
             Topic::Invitation(epoch, horizon) => self.handle_invitation(cx, from, epoch, horizon),
             Topic::SnapshotChunk(part) if self.is_abandoned(part.chunk.snapshot) => {
                 self.imports.handle_refusal(cx.now, part.transfer);

@@ -118,6 +118,8 @@ pub(crate) enum Topic {
     Invitation(Epoch, Index),
     /// A [`Self::FetchFrom`] with its [`Wanted::horizon`]. It came with version 5.
     FetchThin(Box<Fetch>, ResumePoint, Index),
+    /// The stream is committed up to this position. It came with version 5.
+    Committed(Position),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

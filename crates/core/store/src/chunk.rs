@@ -21,6 +21,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use emberfs_types::{
     Block, Chunk, Damage, Entry, Index, InodeId, MetaKey, Name, Position, ResumePoint, VolumeId,
+    take_or_default,
 };
 use serde::{Deserialize, Serialize};
 
@@ -232,6 +233,11 @@ impl Body {
         blocks.chain(self.unread.lost.iter().map(|(keys, _)| keys.clone())).collect()
     }
 
+    /// Assumes that none of the source's damage is in data that has changed.
+    pub fn doubt_all_damage(&mut self) {
+        self.doubtful.extend(self.damaged_keys().into_iter().map(|keys| (keys, ())));
+    }
+
     /// Whether importing this would drop what may be the last sound version of a row or a byte.
     pub fn endangers(&self, copy: &impl View) -> Result<bool, Damage> {
         for damaged in self.damaged_keys() {
@@ -253,10 +259,10 @@ impl Body {
             return None;
         }
         let (mut body, mut rest) = postcard::take_from_bytes::<Self>(body).ok()?;
-        (body.older, body.progress) = key::take_or_default(&mut rest).ok()?;
-        body.seeded = key::take_or_default(&mut rest).ok()?;
-        body.doubtful = key::take_or_default(&mut rest).ok()?;
-        body.horizon = key::take_or_default(&mut rest).ok()?;
+        (body.older, body.progress) = take_or_default(&mut rest).ok()?;
+        body.seeded = take_or_default(&mut rest).ok()?;
+        body.doubtful = take_or_default(&mut rest).ok()?;
+        body.horizon = take_or_default(&mut rest).ok()?;
         let agrees = body.snapshot == chunk.snapshot
             && body.last == chunk.last
             && body.format() == u32::from_le_bytes(*format);

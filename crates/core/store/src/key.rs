@@ -269,16 +269,6 @@ pub fn decode<'a, T: Deserialize<'a>>(value: &'a [u8]) -> Result<T, Damage> {
     postcard::from_bytes(value).map_err(|_| Damage::Store)
 }
 
-/// Takes the next value from the end of an encoding, to which later versions have added their parts.
-pub fn take_or_default<'a, T: Deserialize<'a> + Default>(rest: &mut &'a [u8]) -> Result<T, Damage> {
-    if rest.is_empty() {
-        return Ok(T::default());
-    }
-    let value;
-    (value, *rest) = postcard::take_from_bytes(rest).map_err(|_| Damage::Store)?;
-    Ok(value)
-}
-
 /// Calls `visit` on the first few rows in `keys`, and takes them out of the range. That is then empty if
 /// there are no more.
 pub fn visit_some(

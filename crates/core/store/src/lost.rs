@@ -19,7 +19,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
 
 use emberfs_types::planted::{Bug, is_planted};
-use emberfs_types::{Damage, Index, Position, ResumePoint, Staged, StoredCopy, VolumeId};
+use emberfs_types::{
+    Damage, Index, Position, ResumePoint, Staged, StoredCopy, VolumeId, take_or_default,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::extent::Extent;
@@ -86,9 +88,10 @@ impl CopyRow {
     fn decode(value: &[u8]) -> Result<Self, Damage> {
         let (mut row, mut rest) =
             postcard::take_from_bytes::<Self>(value).map_err(|_| Damage::Store)?;
-        let resume: ResumePoint = key::take_or_default(&mut rest)?;
+        let resume: ResumePoint = take_or_default(&mut rest).map_err(|_| Damage::Store)?;
         row.stored.resume = (resume != ResumePoint::default()).then_some(resume);
-        (row.stored.horizon, row.staged_horizon) = key::take_or_default(&mut rest)?;
+        (row.stored.horizon, row.staged_horizon) =
+            take_or_default(&mut rest).map_err(|_| Damage::Store)?;
         Ok(row)
     }
 
@@ -240,7 +243,8 @@ pub fn has_any(view: &impl View, keys: &Range<Key>) -> Result<bool, Damage> {
     let mut rows = view.scan(&keys.start[..]..key::VOLUMES.end);
     while let Some((key, value)) = rows.next()? {
         let covered = covered_by(key, value)?;
-        if covered.end > keys.start {
+        let is_absent = key::is_extent(key) && Extent::parse(key, value)?.1.is_absent();
+        if covered.start >= keys.end || (covered.end > keys.start && !is_absent) {
             return Ok(covered.start < keys.end);
         }
     }

@@ -217,6 +217,11 @@ impl<M: Medium> Writer<M> {
             let medium = this.medium.clone();
             patch::mend(&medium.view(), own, volume, &mut body.items)?;
             body.drop_older_damage();
+            // A thin copy that imports everything again has not told its source what it has.
+            let old = this.copy(volume);
+            if body.since < old.digested.index && old.horizon > Index(0) {
+                body.doubt_all_damage();
+            }
             if !chunk.is_loss_accepted && body.endangers(&medium.view())? {
                 this.imports.remove(&volume);
                 return Ok(StoreEvent::ImportWithheld(volume, this.copy(volume)));

@@ -208,3 +208,33 @@ fn a_copy_that_gives_up_its_state_for_a_thin_import_stays_thin_after_a_catch_up(
     import(&mut copy, &mut full, Wanted { since: history.end(), ..Wanted::default() });
     assert_eq!(stored(&copy).horizon, horizon);
 }
+
+#[test]
+fn a_thin_copy_that_imports_everything_keeps_the_last_sound_version_of_its_bytes() {
+    let mut history = History::default();
+    let file = history.create(Kind::File);
+    history.append(file, 1000);
+    let (horizon, mut full) = (history.end(), digest(&history));
+    history.append(file, 1000);
+    full.run(history.after(horizon));
+    let known = history.clone();
+    // The source has merged those bytes with later ones, so the thin copy cannot mend them.
+    history.append(file, 1000);
+    for (damaged, is_withheld) in [(0, false), (1, true)] {
+        let disk = MemoryMedium::new();
+        let mut source = Worker::open(disk.clone()).unwrap();
+        let old = known.records[..horizon.0 as usize].to_vec();
+        source.run(StoreJob::DigestAhead(VOLUME, old, Index(0)));
+        source.run(history.ahead_of(Index(0), horizon));
+        let (block, mut address) = disk.stored_blocks(VOLUME)[damaged];
+        address.offset += block.end - block.start - 1;
+        disk.flip(address);
+
+        let (_, mut thin) = thin_copy_of(&mut full, horizon);
+        let chunk = export(&mut source, Wanted::default()).remove(0);
+        let events = thin.run(StoreJob::Import(VOLUME, chunk));
+        assert_eq!(matches!(events[..], [StoreEvent::ImportWithheld(..)]), is_withheld);
+        while unstage(&mut thin) {}
+        assert_eq!(read(&thin, file, 1000, 1000), Ok(read(&full, file, 1000, 1000).unwrap()));
+    }
+}

@@ -45,6 +45,6 @@ pub use storage::*;
 pub use time::*;
 pub use timing::*;
 pub use trash::{Removal, Trash, TrashMark, TrashOp, erasure_tag};
-pub use version::{Undecodable, Version};
+pub use version::{Undecodable, Version, take_or_default};
 pub use watch::{Place, Subject, WatchEvent, WatchStart};
 pub use xattrs::*;

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Index, NodeId, Placement, Position};
+use crate::{Epoch, Index, NodeId, Placement, Position, take_or_default};
 
 /// Orders a volume's memberships. Only a primary issues one, so versions are unique.
 #[derive(
@@ -174,6 +174,9 @@ pub struct CopyMetadata {
     /// A primary has shown that the copy belongs to a fork. If so, that is stored after the ids.
     #[serde(skip)]
     pub has_fork_mark: bool,
+    /// A position that all three copies have flushed. It came with version 5, and is stored after the mark.
+    #[serde(skip)]
+    pub horizon: Position,
 }
 
 /// Tells an epoch from one that has the same number in a fork of the volume.
@@ -214,22 +217,26 @@ pub struct Integrity {
 }
 
 impl CopyMetadata {
-    /// As the journal keeps it.
+    /// As the journal keeps it. Each later part is left out if it and all that follow it are empty.
     pub fn encode(&self) -> Bytes {
         let mut bytes = postcard::to_stdvec(self).expect("a vector grows");
-        if !self.lineage.is_empty() || self.has_fork_mark {
+        let has_horizon = self.horizon != Position::default();
+        if !self.lineage.is_empty() || self.has_fork_mark || has_horizon {
             bytes = postcard::to_extend(&self.lineage, bytes).expect("a vector grows");
         }
-        bytes.extend(self.has_fork_mark.then_some(1));
+        bytes.extend((self.has_fork_mark || has_horizon).then_some(u8::from(self.has_fork_mark)));
+        if has_horizon {
+            bytes = postcard::to_extend(&self.horizon, bytes).expect("a vector grows");
+        }
         bytes.into()
     }
 
     /// The inverse of [`Self::encode`].
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let (metadata, end) = postcard::take_from_bytes(bytes)?;
-        let (lineage, end) =
-            if end.is_empty() { (Vec::new(), end) } else { postcard::take_from_bytes(end)? };
-        Ok(Self { lineage, has_fork_mark: end.first() == Some(&1), ..metadata })
+        let (metadata, mut rest) = postcard::take_from_bytes(bytes)?;
+        let lineage = take_or_default(&mut rest)?;
+        let has_fork_mark = take_or_default(&mut rest)?;
+        Ok(Self { lineage, has_fork_mark, horizon: take_or_default(&mut rest)?, ..metadata })
     }
 }
 
@@ -238,9 +245,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_mark_of_a_fork_is_stored_with_or_without_ids() {
+    fn the_later_parts_are_stored_with_or_without_each_other() {
         let id = EpochId { epoch: Epoch(2), follows: Epoch(1), id: 1 };
-        for (ids, has_fork_mark) in [(0, false), (0, true), (2, false), (2, true)] {
+        for parts in 0..8 {
+            let (ids, has_fork_mark, index) = (parts & 2, parts & 1 == 1, Index(parts as u64 & 4));
             let metadata = CopyMetadata {
                 placement: Placement::default(),
                 membership: Membership::from(&Placement::default()),
@@ -248,6 +256,7 @@ mod tests {
                 integrity: Integrity::default(),
                 lineage: vec![id; ids],
                 has_fork_mark,
+                horizon: Position { epoch: Epoch(0), index },
             };
             assert_eq!(CopyMetadata::decode(&metadata.encode()), Ok(metadata));
         }

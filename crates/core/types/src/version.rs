@@ -53,3 +53,15 @@ impl From<postcard::Error> for Undecodable {
         Self
     }
 }
+
+/// Takes the next value from the end of an encoding, to which later versions have added their parts.
+pub fn take_or_default<'a, T: Deserialize<'a> + Default>(
+    rest: &mut &'a [u8],
+) -> postcard::Result<T> {
+    if rest.is_empty() {
+        return Ok(T::default());
+    }
+    let value;
+    (value, *rest) = postcard::take_from_bytes(rest)?;
+    Ok(value)
+}

@@ -147,6 +147,7 @@ impl Model {
                         integrity,
                         lineage: Vec::new(),
                         has_fork_mark: false,
+                        horizon: Position::default(),
                     }
                     .into(),
                 )
@@ -403,6 +404,7 @@ fn a_copy_keeps_knowing_what_damage_may_have_cost_it() {
             integrity,
             lineage: Vec::new(),
             has_fork_mark: false,
+            horizon: Position::default(),
         };
         log.append(volume, &JournalEntry::CopyMetadata(metadata.into())).unwrap();
     }
@@ -439,6 +441,7 @@ fn a_copy_remembers_the_damaged_records_that_began_or_ended_an_epoch() {
         integrity,
         lineage: Vec::new(),
         has_fork_mark: false,
+        horizon: Position::default(),
     };
     log.append(volume, &JournalEntry::CopyMetadata(metadata.into())).unwrap();
     let mut positions = Vec::new();
@@ -594,6 +597,7 @@ fn an_unreadable_page_never_shortens_a_log_unnoticed_and_costs_nothing_if_it_is_
         integrity,
         lineage: Vec::new(),
         has_fork_mark: false,
+        horizon: Position::default(),
     };
     log.append(volume, &JournalEntry::CopyMetadata(metadata.into())).unwrap();
     for batch in [1..=1, 2..=2, 3..=5] {

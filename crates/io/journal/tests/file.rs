@@ -290,6 +290,7 @@ fn a_journal_that_can_be_read_again_gives_its_records_back_to_a_copy_that_has_on
             integrity,
             lineage: Vec::new(),
             has_fork_mark: false,
+            horizon: Position::default(),
         };
         let (mut journal, _) = FileJournal::open(dir, options).unwrap();
         journal.append(VolumeId::ROOT, &JournalEntry::CopyMetadata(metadata.into())).unwrap();
@@ -322,6 +323,7 @@ fn write_marked(dir: &Path, integrity: Integrity, records: &[u64]) {
         integrity,
         lineage: Vec::new(),
         has_fork_mark: false,
+        horizon: Position::default(),
     };
     let options = Options { size: Options::SIZE_MIN, ..Options::default() };
     let (mut journal, _) = FileJournal::open(dir, options).unwrap();

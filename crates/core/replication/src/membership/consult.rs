@@ -37,10 +37,15 @@ impl Leading {
         self.replacement.as_ref().filter(|it| it.is_consultation()).map(|it| it.incoming)
     }
 
-    /// That node, once it has caught up and can be asked for patches.
+    /// That node, once it has caught up and can be asked for patches. A thin learner is asked likewise,
+    /// since it may be a former member that is about to import everything again.
     pub fn ready_consultant(&self, cx: &Cx<'_>) -> Option<NodeId> {
-        let is_ready = |peer: &Peer| is_fit(cx, peer, Condition::Damaged);
-        self.consultant().filter(|&node| self.peer(node).is_some_and(is_ready))
+        let learner = self.peers.iter().find(|peer| self.is_learner(peer.node))?;
+        let is_ready = match learner.condition? {
+            Condition::Thin => is_fit(cx, learner, Condition::Thin),
+            _ => self.consultant().is_some() && is_fit(cx, learner, Condition::Damaged),
+        };
+        is_ready.then_some(learner.node)
     }
 
     pub fn end_consultation(&mut self) {

@@ -11,19 +11,39 @@
 //! - A copy that lacks more than its seat allows takes no records until it has imported everything again.
 //! - No former member is erased while a member is thin (see [`super::decommission`]).
 
-use emberfs_types::{Epoch, Index, Membership, NodeId, Position, ThinSeat, Version};
+use std::time::Duration;
+
+use emberfs_types::{Epoch, Index, Instant, Membership, NodeId, Position, ThinSeat, Version};
 
 use crate::Refusal;
 use crate::commit::primary::Leading;
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
-use crate::message::Condition;
+use crate::message::{Condition, Topic};
+use crate::repair::Repairs;
 use crate::term::Role;
 
+/// After a restart of both other copies, a thin one may be given needlessly what was written in this time.
+const STORE_INTERVAL: Duration = Duration::from_secs(30);
+
 /// The greatest horizon that a copy knows of. It outlasts a takeover, after which an absent copy cannot
-/// say what it has. Any lower one is true as well, so a restart may forget it.
-#[derive(Default)]
-pub(crate) struct Horizon(Position);
+/// say what it has. Any lower one is true as well, so the journal's may lag.
+pub(crate) struct Horizon {
+    known: Position,
+    /// What the copy's metadata says, and when that may next change.
+    stored: Position,
+    store_at: Instant,
+}
+
+impl Horizon {
+    pub const fn recover(stored: Position, now: Instant) -> Self {
+        Self { known: stored, stored, store_at: now }
+    }
+
+    pub const fn stored(&self) -> Position {
+        self.stored
+    }
+}
 
 impl Leading {
     /// How far a commit may go. A thin copy and its neighbour do not commit alone while a member
@@ -43,10 +63,10 @@ impl Leading {
     }
 
     /// The horizon of which a learner must be told: its own if it is to be thin, or none at all if it is
-    /// thin and must not stay so.
-    pub fn invitation_for(&self, node: NodeId) -> Option<Index> {
+    /// thin and must not stay so. That waits until it has supplied what it can (R18).
+    pub fn invitation_for(&self, node: NodeId, repairs: &Repairs) -> Option<Index> {
         let change = self.replacement.as_ref().filter(|_| self.is_learner(node))?;
-        let must_fill = !change.is_consultation() && self.is_thin(node);
+        let must_fill = !change.is_consultation() && self.is_thin(node) && !repairs.may_need(node);
         change.thin.map(|seat| seat.horizon.index).or(must_fill.then_some(Index(0)))
     }
 
@@ -61,7 +81,20 @@ impl Leading {
 impl VolumeCopy {
     /// Where a new thin copy would begin.
     pub fn horizon(&self) -> Position {
-        if self.is_abandoned(self.horizon.0) { Position::default() } else { self.horizon.0 }
+        if self.is_abandoned(self.horizon.known) { Position::default() } else { self.horizon.known }
+    }
+
+    /// Puts the horizon in the journal from time to time. Returns when to call it again.
+    pub fn store_horizon(&mut self, cx: &Cx<'_>) -> Instant {
+        let Horizon { known, stored, store_at } = &mut self.horizon;
+        if known == stored || cx.version < Version::V5 {
+            return Instant::NEVER;
+        } else if cx.now < *store_at {
+            return *store_at;
+        }
+        (*stored, *store_at) = (*known, cx.now + STORE_INTERVAL);
+        self.log.queue_unawaited_metadata(self.metadata());
+        Instant::NEVER
     }
 
     /// Notes how far the primary's peers have all flushed. An owner is not among them, but needs the
@@ -73,15 +106,30 @@ impl VolumeCopy {
         if whole > self.horizon().index
             && let Some(position) = self.log.position_at(whole)
         {
-            self.horizon = Horizon(position);
+            self.horizon.known = position;
         }
     }
 
-    /// A thin copy exports only to one that has digested up to its horizon. This copy may have those
+    /// Remembers a thin seat's horizon, which stays true after the seat has gone. The caller persists it.
+    pub fn note_thin_seats(&mut self) {
+        for seat in &self.members.current().thin {
+            if seat.horizon.index > self.horizon().index {
+                (self.horizon.known, self.horizon.stored) = (seat.horizon, seat.horizon);
+            }
+        }
+    }
+
+    /// A thin copy exports only to one that has digested up to its horizon. The importer may have those
     /// records without having heard of their commit.
-    pub fn commit_to_horizon(&mut self) {
-        for seat in self.members.current().thin.iter().filter(|it| self.log.holds(it.horizon)) {
-            self.committed.advance(seat.horizon.index, &self.log);
+    pub fn vouch_for_horizon(&self, cx: &mut Cx<'_>, importer: NodeId, since: Index) {
+        if since < self.area.horizon {
+            cx.send(importer, self.volume, Topic::Committed(self.horizon()));
+        }
+    }
+
+    pub fn handle_committed(&mut self, position: Position) {
+        if self.log.holds(position) {
+            self.committed.advance(position.index, &self.log);
         }
     }
 
@@ -162,7 +210,10 @@ impl VolumeCopy {
         leading.end_consultation();
         if let Some(node) = leading.busy_with() {
             return Err(Refusal::Busy(node));
-        } else if !self.members.current().thin.is_empty() {
+        } else if let Some(&ThinSeat { node, .. }) = self.members.current().thin.first() {
+            if self.repairs.may_need(node) {
+                return Err(Refusal::Busy(node));
+            }
             leading.peers.iter_mut().for_each(|peer| peer.probe_now(cx.now));
             self.issue_membership(self.members.current().copies.clone(), None, Vec::new());
         }

@@ -85,6 +85,7 @@ impl VolumeCopy {
         // until the importer has its snapshot. The request proves that the stream is committed that
         // far.
         self.learn_epoch(cx, fetch.epoch);
+        self.vouch_for_horizon(cx, from, fetch.wanted.since.max(fetch.wanted.horizon));
         // What the importer has staged was committed too, but an accepted loss may have given it up.
         let staged = fetch.wanted.resume.unwrap_or_default().newest;
         if matches!(self.term.role(), Role::Leading(leading) if !leading.is_serving) {

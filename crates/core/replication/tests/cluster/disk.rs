@@ -174,8 +174,9 @@ pub fn block(inode: InodeId) -> Block {
 impl Contents {
     fn unpack(&mut self, (start, prints): StagedRows) {
         assert!(start <= self.prints.len(), "a chunk was skipped");
-        self.prints.truncate(start);
-        self.prints.extend(prints);
+        // What follows stays, since an import of everything may be given up for a catch-up.
+        let end = self.prints.len().min(start + prints.len());
+        self.prints.splice(start..end, prints);
     }
 
     fn repair(&mut self, suspects: &[Block], patch: Option<Patch>) -> DamageReport {
@@ -215,6 +216,9 @@ impl Contents {
         }
         if self.stored.staged.take_if(|_| self.staged_batches.is_empty()).is_some() {
             self.staged_horizon = Index(0);
+            if staged == Staged::Whole {
+                self.prints.truncate(self.stored.digested.index.0 as usize);
+            }
         }
         self.stored
     }

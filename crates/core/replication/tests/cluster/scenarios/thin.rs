@@ -146,6 +146,25 @@ fn the_horizon_outlasts_the_primary_whose_seat_is_lent() {
 }
 
 #[test]
+fn the_horizon_outlasts_a_power_cut_from_which_one_copy_does_not_return() {
+    for version in [Version::V4, Version::V5] {
+        let mut world = running_at(version);
+        let end = status(&world, A).committed;
+        world.run(ms(31_000));
+        world.each(World::crash);
+        world.version = Version::V5;
+        for node in [A, C, D] {
+            world.start(node);
+        }
+        world.run(ms(1000));
+        world.act(A, |core, now| core.give_up_on(now, B));
+        expect_primary(&mut world, &[A, C], 2 * LEASE_TERM);
+        lend(&mut world, B, D);
+        assert_eq!(world.node(D).horizon(V) > end, version == Version::V5);
+    }
+}
+
+#[test]
 fn the_owner_returns_five_times_in_one_epoch_and_is_never_rebuilt() {
     let mut world = running();
     for _ in 0..5 {
@@ -312,6 +331,30 @@ fn a_block_that_rots_on_both_full_copies_comes_from_the_owner() {
         [A, C].into_iter().all(|node| world.node(node).disk.store.now[&V].damaged.is_empty())
     };
     world.run_until(ms(20_000), is_mended).unwrap();
+}
+
+#[test]
+fn a_former_thin_copy_supplies_its_last_sound_version_even_if_it_is_given_a_full_seat() {
+    for is_given_a_seat in [false, true] {
+        let mut world = with_thin_copy();
+        world.run(ms(4000));
+        let file = InodeId(status(&world, D).durable.0);
+        assert!(file.0 > world.node(D).horizon(V).0);
+        world.crash(D);
+        for node in [A, C] {
+            world.damage(node, V, file);
+        }
+        world.run(ms(1000));
+        lend(&mut world, D, E);
+        world.start(D);
+        if is_given_a_seat {
+            world.act(A, |core, now| core.hand_over(now, V, C)).unwrap().unwrap();
+            expect_primary(&mut world, &[C], ms(1000));
+            replace(&mut world, E, D);
+        }
+        world.run(ms(20_000));
+        expect_identical_copies(&mut world);
+    }
 }
 
 #[test]
