@@ -60,7 +60,7 @@ pub use memory::MemoryMedium;
 pub use patch::{OwnBytes, read_patch};
 pub use reader::Reader;
 pub use reread::{LostContents, Reread};
-pub use scrub::{Difference, Scrub};
+pub use scrub::{Difference, RowSums, Scrub};
 pub use snapshot::{DataRange, VolumeSnapshot};
 pub use sweep::{Move, Step, Sweep};
 pub use worker::Worker;

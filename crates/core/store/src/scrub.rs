@@ -7,6 +7,8 @@
 //!
 //! Each copy ages other files, so cold bytes must be hashed like any. Sums do not depend on the order,
 //! so files in packs are put off, and then hashed in the order in which they lie on the disk.
+//!
+//! A second hash leaves the contents out, so that a thin copy can be compared too.
 
 use std::hash::Hasher;
 
@@ -44,8 +46,16 @@ pub struct Scrub {
     pub damaged_blocks: u64,
     /// The first of those.
     pub damaged: Vec<Block>,
+    /// Empty if the copy lacks some contents.
     sums: Vec<Sums>,
+    /// It came with version 5, and is sent beside the rest.
+    #[serde(skip)]
+    pub rows: RowSums,
 }
+
+/// The sums of all that a thin copy has too: attributes, names, and where contents lie.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowSums(Vec<Sums>);
 
 /// One way in which two copies differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -73,7 +83,9 @@ impl Scrub {
             return Ok(None);
         }
         let (position, damaged, sums) = (copy.digested, Vec::new(), vec![(0, 0); BUCKETS as usize]);
-        let mut scrub = Self { position, inodes: 0, bytes: 0, damaged_blocks: 0, damaged, sums };
+        let rows = RowSums(sums.clone());
+        let mut scrub =
+            Self { position, inodes: 0, bytes: 0, damaged_blocks: 0, damaged, sums, rows };
         let keys = key::inode(volume, InodeId(0))..key::inode(volume, InodeId(u64::MAX));
         let has_packs = snapshot.scan(key::PACKS).next()?.is_some();
         let (mut inodes, mut put_off) = (snapshot.scan(key::borrow(&keys)), Vec::new());
@@ -107,13 +119,21 @@ impl Scrub {
         }
         let (metadata, mut hash) = (key::meta_range(volume, None), SipHasher13::new());
         let is_whole = hash_rows(snapshot.scan(key::borrow(&metadata)), &mut hash, &mut go_on)?;
-        scrub.add(InodeId(0), hash.finish());
+        scrub.add(InodeId(0), [hash; 2]);
         Ok(is_whole.then_some(scrub))
+    }
+
+    /// Whether the copy lacks old contents. Those that it has are then only checked, and not compared.
+    pub const fn is_thin(&self) -> bool {
+        self.sums.is_empty()
     }
 
     /// How another copy differs from this one, if both were scrubbed at one position.
     pub fn differences(&self, other: &Self) -> Vec<Difference> {
-        let buckets = (0..).zip(self.sums.iter().zip(&other.sums)).filter(|(_, (a, b))| a != b);
+        let is_either_thin = self.is_thin() || other.is_thin();
+        let [ours, theirs] =
+            [self, other].map(|it| if is_either_thin { &it.rows.0 } else { &it.sums });
+        let buckets = (0..).zip(ours.iter().zip(theirs)).filter(|(_, (a, b))| a != b);
         let explain = |(bucket, (ours, theirs)): (u64, (&Sums, &Sums))| {
             let plain = subtract(ours.0, theirs.0);
             match multiply(subtract(ours.1, theirs.1), invert(plain)) {
@@ -141,14 +161,17 @@ impl Scrub {
     ) -> Result<bool, Damage> {
         let mut hash = SipHasher13::new();
         hash.write(row);
+        let mut hashes = [hash; 2];
         let is_whole = if key::decode::<Versioned>(row)?.inode.kind == Kind::Directory {
             let listing = key::listing(volume, id, None);
-            hash_rows(snapshot.scan(key::borrow(&listing)), &mut hash, go_on)?
+            let is_whole = hash_rows(snapshot.scan(key::borrow(&listing)), &mut hash, go_on)?;
+            hashes = [hash; 2];
+            is_whole
         } else {
-            self.hash_contents(snapshot, volume, id, &mut hash, go_on, on_damage)?
+            self.hash_contents(snapshot, volume, id, &mut hashes, go_on, on_damage)?
         };
         self.inodes += 1;
-        self.add(id, hash.finish());
+        self.add(id, hashes);
         Ok(is_whole && go_on(row.len()))
     }
 
@@ -158,7 +181,7 @@ impl Scrub {
         snapshot: &impl View,
         volume: VolumeId,
         id: InodeId,
-        hash: &mut SipHasher13,
+        [hash, layout]: &mut [SipHasher13; 2],
         go_on: &mut impl FnMut(usize) -> bool,
         on_damage: &impl Fn(Block),
     ) -> Result<bool, Damage> {
@@ -167,9 +190,17 @@ impl Scrub {
         while let Some((key, value)) = rows.next()? {
             let (span, extent) = Extent::parse(key, value)?;
             if span.start != reached {
-                hash.write(&[reached, span.start].map(u64::to_le_bytes).concat());
+                let hole = [reached, span.start].map(u64::to_le_bytes).concat();
+                hash.write(&hole);
+                layout.write(&hole);
             }
-            for run in extent.runs(snapshot, span.start).ok_or(Damage::Unavailable(volume))? {
+            let runs = if extent.is_absent() {
+                self.sums.clear();
+                Vec::new()
+            } else {
+                extent.runs(snapshot, span.start).ok_or(Damage::Unavailable(volume))?
+            };
+            for run in runs {
                 hash.write(&run.bytes);
                 if run.is_damaged() {
                     on_damage(run.block(id));
@@ -178,17 +209,22 @@ impl Scrub {
                 }
             }
             (reached, self.bytes) = (span.end, self.bytes + extent.len());
-            if !go_on(extent.len() as usize) {
+            if !go_on(if extent.is_absent() { 0 } else { extent.len() as usize }) {
                 return Ok(false);
             }
         }
+        layout.write_u64(reached.to_le());
         Ok(true)
     }
 
-    fn add(&mut self, id: InodeId, hash: u64) {
-        let (plain, weighted) = &mut self.sums[(id.0 % BUCKETS) as usize];
-        *plain = (*plain + hash % PRIME) % PRIME;
-        *weighted = (*weighted + multiply(hash, id.0)) % PRIME;
+    /// Adds an inode's two hashes, with and without its contents.
+    fn add(&mut self, id: InodeId, hashes: [SipHasher13; 2]) {
+        for (sums, hash) in [&mut self.sums, &mut self.rows.0].into_iter().zip(hashes) {
+            if let Some((plain, weighted)) = sums.get_mut((id.0 % BUCKETS) as usize) {
+                *plain = (*plain + hash.finish() % PRIME) % PRIME;
+                *weighted = (*weighted + multiply(hash.finish(), id.0)) % PRIME;
+            }
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 mod support;
 
-use emberfs_store::{MemoryMedium, Worker};
+use emberfs_store::{Difference, Medium, MemoryMedium, Scrub, Worker};
 use emberfs_types::{
     Block, Chunk, Damage, ExportId, Index, InodeId, Kind, Patch, Query, Reading, ResumePoint,
     StoreEvent, StoreJob, StoredCopy, Wanted,
@@ -237,4 +237,24 @@ fn a_thin_copy_that_imports_everything_keeps_the_last_sound_version_of_its_bytes
         while unstage(&mut thin) {}
         assert_eq!(read(&thin, file, 1000, 1000), Ok(read(&full, file, 1000, 1000).unwrap()));
     }
+}
+
+#[test]
+fn a_scrub_compares_a_thin_copy_by_its_rows() {
+    let scrub = |disk: &MemoryMedium| {
+        Scrub::take(&disk.snapshot(), VOLUME, |_| true, drop).unwrap().unwrap()
+    };
+    let (mut history, file, horizon, mut source) = mailbox();
+    let (full_disk, mut full) = thin_copy_of(&mut source, Index(0));
+    let (thin_disk, mut thin) = thin_copy_of(&mut source, horizon);
+    assert!(scrub(&thin_disk).is_thin() && !scrub(&full_disk).is_thin());
+    assert_eq!(scrub(&thin_disk).differences(&scrub(&full_disk)), []);
+
+    // The inodes stay the same, and only the holes differ.
+    let (known, mut other) = (history.end(), history.clone());
+    history.punch(file, 100, 200);
+    other.punch(file, 100, 201);
+    full.run(history.after(known));
+    thin.run(other.after(known));
+    assert_eq!(scrub(&full_disk).differences(&scrub(&thin_disk)), [Difference::File(file)]);
 }

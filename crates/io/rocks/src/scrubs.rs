@@ -11,7 +11,7 @@ use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use emberfs_store::{Priority, Scrub};
+use emberfs_store::{Priority, RowSums, Scrub};
 use emberfs_types::{Damage, Index, Record, StoreEvent, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,29 @@ pub enum ScrubResult {
     Ruined,
     /// A slow disk with some of the copy's contents is unavailable. It came with version 3.
     Bare,
+    /// [`Self::Done`], with its [`Scrub::rows`]. It came with version 5.
+    DoneWithRows(Scrub, RowSums),
+}
+
+impl ScrubResult {
+    /// The form in which it keeps its rows' sums when it is sent.
+    #[must_use]
+    pub fn with_rows(self) -> Self {
+        let Self::Done(mut scrub) = self else { return self };
+        let rows = std::mem::take(&mut scrub.rows);
+        Self::DoneWithRows(scrub, rows)
+    }
+
+    /// What a finished scrub has found.
+    pub fn scrub(&self) -> Option<Scrub> {
+        let (mut scrub, rows) = match self {
+            Self::Done(scrub) => (scrub.clone(), &scrub.rows),
+            Self::DoneWithRows(scrub, rows) => (scrub.clone(), rows),
+            _ => return None,
+        };
+        scrub.rows.clone_from(rows);
+        Some(scrub)
+    }
 }
 
 /// The digest thread's part: the orders whose positions have not been reached yet, oldest first.
