@@ -123,7 +123,8 @@ impl VolumeCopy {
         let (irrevocable, is_too_thin) = (self.irrevocable(), self.is_too_thin());
         let Some(following) = self.term.following_mut() else { return };
         if let Some(update) = &append.update {
-            following.has_membership = true;
+            // A late message must not vouch for a newer membership from the map, which names no thin seat.
+            following.has_membership |= !self.members.current().supersedes(&update.membership);
             following.goal = following.goal.or(update.is_admitted.then_some(append.end));
         }
         following.committed_elsewhere = following.committed_elsewhere.max(append.committed);
