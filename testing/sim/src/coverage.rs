@@ -38,6 +38,8 @@ paths! {
     CopiesLost: "disks lost, put back old, or damaged",
     DisksMissing: "restarts with most disks missing",
     RecordsDamaged: "records damaged in several journals at once",
+    FilesDamaged: "files damaged on one copy",
+    Misreads: "sound files reported as damaged",
     BlocksDamaged: "blocks damaged on several copies at once",
     BlocksLostEverywhere: "blocks unreadable on every copy for a while",
     IndexesDamaged: "ranges of an index lost, on several copies at once",

@@ -68,6 +68,15 @@ impl MemoryMedium {
         disk.now.damage_file(volume, inode)
     }
 
+    /// The files of a volume that have contents, and so can be given to [`Self::damage_file`].
+    pub fn files(&self, volume: VolumeId) -> Vec<InodeId> {
+        let (now, [.., extents]) = (self.snapshot(), key::tables(volume));
+        let rows = now.range(key::borrow(&extents));
+        let mut files: Vec<_> = rows.filter_map(|(key, _)| key::inode_of(key).ok()).collect();
+        files.dedup();
+        files
+    }
+
     /// The ranges of a volume's files that are stored in blobs, and so can be given to [`Self::flip`].
     pub fn stored_blocks(&self, volume: VolumeId) -> Vec<(Block, Address)> {
         let (now, [.., extents]) = (self.snapshot(), key::tables(volume));
