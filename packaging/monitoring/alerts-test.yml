@@ -176,6 +176,19 @@ tests:
             exp_annotations:
               summary: "Programs on a keep falling back to the mount (channels)."
               action: "Run `emberfs status` there, which says why and what to do."
+  - name: a node that straggles for minutes is reported, but not one that does so once
+    interval: 30s
+    input_series:
+      - {series: 'emberfs_straggler{instance="a"}', values: 0x20 1x20}
+      - {series: 'emberfs_straggler{instance="b"}', values: 0x24 1 0x20}
+    alert_rule_test:
+      - alertname: EmberfsSlowNode
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "a is short of processor time, or its network is slow."
+              action: "Its volumes have moved away. Runbook: A slow node."
   - name: slow disks fail and fill up, but a node without any wakes nobody
     interval: 1m
     input_series:

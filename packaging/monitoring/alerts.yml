@@ -116,6 +116,12 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has hung, is very slow, or has given back damaged data."
           action: "Damage is repaired from a peer. Check the disk, and drain the node if it is failing."
+      - alert: EmberfsSlowNode
+        expr: avg_over_time(emberfs_straggler[5m]) > 0.2
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is short of processor time, or its network is slow."
+          action: "Its volumes have moved away. Runbook: A slow node."
       - alert: EmberfsColdDiskDown
         expr: emberfs_cold_disks_down > 0
         for: 1m

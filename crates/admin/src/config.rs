@@ -95,6 +95,10 @@ pub struct Config {
     /// slows mail.
     #[serde(default = "default_rebuild_floor_mb", deserialize_with = "units::mebibytes")]
     pub rebuild_floor_mb: u32,
+    /// The round trip, in milliseconds, from which this node finds a peer's answers late. A node that two
+    /// others find late, while they find each other prompt, hands its volumes over.
+    #[serde(default = "default_straggler_ms")]
+    pub straggler_ms: u32,
     /// Whether directory changes are durable before their calls return.
     ///
     /// With it, a name survives a crash although nobody synced its directory. It is off because
@@ -282,6 +286,10 @@ const fn default_repair_after_s() -> u64 {
     600
 }
 
+const fn default_straggler_ms() -> u32 {
+    emberfs_replication::STRAGGLER_LIMIT.as_millis() as u32
+}
+
 const fn default_rebuild_floor_mb() -> u32 {
     32
 }
@@ -341,6 +349,7 @@ impl Config {
             cache_mb: default_cache_mb(),
             repair_after_s: default_repair_after_s(),
             rebuild_floor_mb: default_rebuild_floor_mb(),
+            straggler_ms: default_straggler_ms(),
             dirsync: false,
             mappings: false,
             idmapped_mounts: false,

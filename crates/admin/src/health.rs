@@ -269,6 +269,12 @@ impl Status {
                  the disk.",
             ),
             (
+                self.engine.replication.straggler,
+                Health::Degraded,
+                "This node answers its peers slowly, so it leaves its volumes to the other copies. See \
+                 \"A slow node\" in the runbook.",
+            ),
+            (
                 self.journal_fill > JOURNAL_HIGH,
                 Health::Degraded,
                 "The journal is nearly full, so heavy writers are slowed. If this lasts, check the disk.",
@@ -412,6 +418,11 @@ impl Status {
                     "Node {node} is unreachable, so the volume cannot lose another copy. Bring it back, or move \
                      its copies: emberfs node drain {node} {}",
                     self.mount.display()
+                ));
+            } else if replica.straggler {
+                risks.push(format!(
+                    "Node {node} answers slowly, so the loss of another copy would slow every fsync. See \
+                     \"A slow node\" in the runbook."
                 ));
             } else if replica.bare {
                 risks.push(format!(

@@ -353,7 +353,7 @@ fn others(copy: &VolumeStatus) -> String {
             _ if !replica.live => format!("{} unreachable", replica.node),
             _ if replica.space_low => format!("{} full", replica.node),
             _ if replica.bare => format!("{} bare", replica.node),
-            _ if replica.slow => format!("{} slow", replica.node),
+            _ if replica.slow || replica.straggler => format!("{} slow", replica.node),
             _ if !replica.is_in_sync() => format!("{} behind", replica.node),
             _ if replica.thin => format!("{} thin", replica.node),
             _ => format!("{} in sync", replica.node),

@@ -6,6 +6,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::os::fd::AsFd;
 use std::path::Path;
+use std::time::Duration;
 use std::{env, fs, io, panic};
 
 use emberfs_admin::certificate::load_tls;
@@ -169,6 +170,7 @@ fn open(
     let kernel = std::sync::Arc::new(crate::kernel::Kernel::default());
     let node_state = NodeState::new(engine_cache, &recovery_table, kernel).resuming(kept);
     node_state.totals().set_rebuild_floor(u64::from(config.rebuild_floor_mb) * 1_000_000);
+    node_state.totals().set_straggler_limit(Duration::from_millis(config.straggler_ms.into()));
     let drives = slow_disks::spin_up(config, node_state.totals())?;
 
     absence::remove_stand_ins(config);

@@ -37,6 +37,7 @@ const NODE: &[Family<Status>] = &[
     ("disk_available_bytes", "What may be written before only deleting is allowed.", |it| it.space.available as f64),
     ("disk_full", "Whether the disk is too full for new data.", |it| it.space.low.into()),
     ("disk_slow", "Whether a disk is far too slow.", |it| it.engine.replication.slow.into()),
+    ("straggler", "Whether this node's peers find it slow to answer, and each other prompt.", |it| it.engine.replication.straggler.into()),
     ("disk_stalled", "Whether a disk hangs.", |it| it.engine.replication.stalled.into()),
     ("content_bytes", "File contents in the shared area.", |it| it.store.content_bytes as f64),
     ("garbage_bytes", "Space in the shared area that awaits cleaning.", |it| it.store.garbage_bytes as f64),

@@ -100,6 +100,8 @@ pub struct Coverage {
     pub thin_seats: u64,
     /// Elections that such a copy has claimed.
     pub thin_claims: u64,
+    /// Stragglers that had to hand over, since nothing else had gone wrong.
+    pub stragglers: u64,
     /// Thin copies that were made full ones where they were.
     pub fill_ins: u64,
     /// Children of programs, in the scenarios that have programs.
@@ -132,6 +134,7 @@ impl Default for Coverage {
             give_ups: 0,
             thin_seats: 0,
             thin_claims: 0,
+            stragglers: 0,
             fill_ins: 0,
             forks: 0,
             passed_descriptors: 0,
@@ -175,6 +178,7 @@ impl AddAssign for Coverage {
         self.give_ups += other.give_ups;
         self.thin_seats += other.thin_seats;
         self.thin_claims += other.thin_claims;
+        self.stragglers += other.stragglers;
         self.fill_ins += other.fill_ins;
         self.forks += other.forks;
         self.passed_descriptors += other.passed_descriptors;
@@ -195,6 +199,7 @@ impl fmt::Display for Coverage {
         writeln!(f, "{:12} changes by their families stopped", self.stopped_changes)?;
         writeln!(f, "{:12} strangers' calls after an outage", self.strangers_calls)?;
         writeln!(f, "{:12} destroyed nodes given up by the operator", self.give_ups)?;
+        writeln!(f, "{:12} stragglers that had to hand over", self.stragglers)?;
         writeln!(f, "{:12} thin copies seated", self.thin_seats)?;
         writeln!(f, "{:12} epochs claimed by thin copies", self.thin_claims)?;
         writeln!(f, "{:12} thin copies filled in", self.fill_ins)?;

@@ -48,6 +48,7 @@ mod programs;
 mod scenario;
 mod sick_disks;
 mod stopping;
+mod stragglers;
 mod sweep;
 mod thin;
 mod trash;

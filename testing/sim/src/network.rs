@@ -18,6 +18,8 @@ pub struct Network {
     /// By sender, receiver, and whether it is for heartbeats.
     lanes: BTreeMap<(NodeId, NodeId, bool), Lane>,
     pub noise: Noise,
+    /// How much longer a node's messages take in each direction, and until when.
+    delays: BTreeMap<NodeId, (Duration, Time)>,
 }
 
 #[derive(Default)]
@@ -36,6 +38,10 @@ pub struct Noise {
 }
 
 impl Network {
+    pub fn delay(&mut self, node: NodeId, by: Duration, until: Time) {
+        self.delays.insert(node, (by, until));
+    }
+
     pub fn cut(&mut self, lane: (NodeId, NodeId, bool), until: Time, holds: bool) {
         let lane = self.lanes.entry(lane).or_default();
         let cut = if holds { &mut lane.holds_until } else { &mut lane.drops_until };
@@ -46,6 +52,8 @@ impl Network {
 impl World {
     pub fn send(&mut self, from: NodeId, to: NodeId, shard: ShardId, message: &Message) {
         let (now, latency) = (self.now(), self.about(self.setup.latency));
+        let delays = [from, to].into_iter().filter_map(|node| self.network.delays.get(&node));
+        let latency = delays.filter(|it| now < it.1).fold(latency, |sum, it| sum + it.0);
         let lane = self.network.lanes.entry((from, to, message.is_heartbeat())).or_default();
         if now < lane.drops_until {
             return;

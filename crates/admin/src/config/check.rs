@@ -44,6 +44,14 @@ impl Config {
             let fix = "a rebuild might then never end, so give at least 1 MB a second";
             return Err(ConfigError::field("rebuild_floor_mb", "is 0", fix));
         }
+        if self.straggler_ms < 10 {
+            let fix = "sound nodes would then lose their volumes, so give at least 10 milliseconds";
+            return Err(ConfigError::field(
+                "straggler_ms",
+                format!("is {}", self.straggler_ms),
+                fix,
+            ));
+        }
         if self.confirm_within_ms > 1000 {
             let fix = "give at most 1000 milliseconds; more than 10 gains little";
             let problem = format!("is {}", self.confirm_within_ms);

@@ -97,7 +97,7 @@ impl Leveler {
         self.lagging = replicas.filter(|it| !is_sound(it)).map(|it| it.node).collect();
         self.led.extend(led.into_iter().map(|copy| {
             let is_free = copy.joining.is_none() && copy.waiting_for.is_none();
-            let replicas = copy.replicas.iter().filter(|it| !it.thin).map(|it| it.node);
+            let replicas = copy.replicas.iter().filter(|it| it.may_lead()).map(|it| it.node);
             let successors = replicas.filter(|&node| is_free && fleet.may_lead(node)).collect();
             Led { volume: copy.volume, is_taken_over: copy.is_taken_over, successors }
         }));

@@ -25,6 +25,7 @@
 //! | `integrity` | recovery when copies have lost data | R17, R18 |
 //! | `repair` | replacing damaged blocks and rows from other copies | R18 |
 //! | `disk_health` | continuing without a full or slow disk | R19 |
+//! | `stragglers` | moving volumes off a node that is starved or far away | R19 |
 //!
 //! It assumes that messages may be lost, repeated and reordered, but not forged. Clocks must run
 //! within 1% of each other, which matters only for leases and never for writes. At most one copy of
@@ -48,6 +49,7 @@ mod repair;
 mod replicator;
 mod resync;
 mod status;
+mod stragglers;
 mod term;
 mod totals;
 mod transitions;
@@ -63,6 +65,7 @@ pub use integrity::Loss;
 pub use message::Message;
 pub use replicator::Replicator;
 pub use status::{Rebuild, ReplicaStatus, RoleName, Status, VolumeStatus, WaitingFor};
+pub use stragglers::STRAGGLER_LIMIT;
 pub use totals::NodeTotals;
 
 /// The identity and limits of this node.
@@ -120,7 +123,7 @@ pub enum Notice {
     Confirmed { volume: VolumeId },
     /// Reads of the shared area now see the records up to `index`.
     Digested { volume: VolumeId, index: Index },
-    /// This copy is damaged or its disk is sick, and `to` would serve better. Repeated until
+    /// This copy is damaged, on a sick disk or a straggler, and `to` would serve better. Repeated until
     /// [`Replicator::hand_over`] succeeds or the reason goes away.
     WantsHandover { volume: VolumeId, to: NodeId },
 }

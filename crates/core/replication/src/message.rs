@@ -19,11 +19,16 @@ pub struct Message {
 }
 
 impl Message {
-    /// Whether the volume lease depends on this message, which must then not queue behind records.
+    /// Whether this message belongs with the heartbeats, which must not queue behind records.
     pub fn is_heartbeat(&self) -> bool {
         matches!(
             self.body,
-            Body::Heartbeat(_) | Body::HeartbeatFor(..) | Body::Promises(_) | Body::PromisesAt(..)
+            Body::Heartbeat(_)
+                | Body::HeartbeatFor(..)
+                | Body::Promises(_)
+                | Body::PromisesAt(..)
+                | Body::Complaint(_)
+                | Body::Overslept
         )
     }
 
@@ -53,6 +58,10 @@ pub(crate) enum Body {
     Stopping,
     /// A heartbeat that asks for promises of less than the longest term. Since version 3.
     HeartbeatFor(Heartbeat, LeaseTerm),
+    /// The receiver answers the sender's heartbeats late, and these nodes answer them promptly. Since version 5.
+    Complaint(Vec<NodeId>),
+    /// The sender keeps waking late, so it should be timed at all instants. Since version 5.
+    Overslept,
 }
 
 impl Body {

@@ -11,7 +11,6 @@
 
 use std::time::Duration;
 
-pub(crate) use emberfs_types::HEARTBEAT_INTERVAL;
 use emberfs_types::{Epoch, Incarnation, Instant, LeaseTerm, NodeId, TIMING, VolumeId};
 
 use crate::commit::primary::Leading;
@@ -19,6 +18,7 @@ use crate::context::Cx;
 use crate::copy::VolumeCopy;
 use crate::election::incarnations::Incarnations;
 use crate::message::Health;
+use crate::stragglers::Promptness;
 
 /// A peer that has acknowledged nothing for this long is sent a probe.
 const IDLE_MAX: Duration = Duration::from_millis(150);
@@ -41,6 +41,7 @@ pub(crate) struct Link {
     /// When the peer last answered one of our heartbeats.
     pub answered: Option<Instant>,
     pub health: Health,
+    pub promptness: Promptness,
     /// When the peer last reported that its disk had run short of room.
     pub ran_short: Option<Instant>,
     /// Whether to send the peer a heartbeat now, ahead of the schedule.

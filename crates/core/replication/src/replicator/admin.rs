@@ -54,9 +54,7 @@ impl<J: Journal> Replicator<J> {
     pub fn begin_stopping(&mut self, now: Instant) -> Vec<(VolumeId, NodeId)> {
         self.cx.set_time(now);
         self.cx.is_stopping = true;
-        for node in self.cx.links.keys().copied().collect::<Vec<_>>() {
-            self.cx.send_body(node, Body::Stopping);
-        }
+        self.cx.send_to_all(&Body::Stopping);
         let successor = |copy: &VolumeCopy| {
             let Role::Leading(leading) = copy.term.role() else { return None };
             let keeps_up =
@@ -81,6 +79,7 @@ impl<J: Journal> Replicator<J> {
                     keeps_up(it),
                     !leading.is_learner(it.node),
                     it.condition,
+                    !leading.is_shunned(&self.cx, it),
                     it.flushed,
                 )
             })?;

@@ -8,9 +8,10 @@ use emberfs_types::{
 
 use super::Replicator;
 use crate::commit::primary::Leading;
+use crate::context::Cx;
 use crate::copy::VolumeCopy;
 use crate::election::confirmation::{QUEUE_MAX, STEP};
-use crate::election::heartbeat::{HEARTBEAT_INTERVAL, Link};
+use crate::election::heartbeat::Link;
 use crate::message::{Body, Heartbeat, Promises, Topic};
 use crate::term::Role;
 use crate::{Message, Notice, Ticket};
@@ -56,11 +57,17 @@ impl<J: Journal> Replicator<J> {
                 self.cx.send_body(from, Body::Confirmed(promises, self.cx.now));
             }
             _ if !is_for_me => {}
-            Body::Promises(promises)
-            | Body::PromisesAt(promises, _)
-            | Body::Confirmed(promises, _) => {
+            Body::Promises(promises) | Body::PromisesAt(promises, _) => {
+                self.time_answer(from, promises.asked);
                 self.handle_promises(from, promises);
             }
+            Body::Confirmed(promises, _) => self.handle_promises(from, promises),
+            Body::Complaint(witnesses) => {
+                let link = self.cx.links.entry(from).or_default();
+                link.promptness.handle_complaint(self.cx.now, witnesses);
+                self.advance_all();
+            }
+            Body::Overslept => self.sweep.extend(self.cx.now),
             Body::Stopping => {
                 if !std::mem::replace(&mut self.cx.links.entry(from).or_default().is_stopping, true)
                 {
@@ -153,6 +160,15 @@ impl<J: Journal> Replicator<J> {
         self.cx.ask_map(MapRequest::Read(volume));
     }
 
+    fn time_answer(&mut self, from: NodeId, asked: Instant) {
+        let cx: &mut Cx<'_> = &mut self.cx;
+        let promptness = &mut cx.links.entry(from).or_default().promptness;
+        if promptness.handle_answer(cx.now, asked, cx.totals.straggler_limit()) {
+            cx.complain(from, self.copies.all.values());
+            self.sweep.extend(cx.now);
+        }
+    }
+
     fn handle_promises(&mut self, from: NodeId, promises: Promises) {
         let link = self.cx.links.entry(from).or_default();
         (link.answered, link.may_confirm) = (Some(self.cx.now), true);
@@ -185,7 +201,7 @@ impl<J: Journal> Replicator<J> {
         let health = self.cx.health();
         if is_due {
             // All of a node's shards beat at the same instants, so that their heartbeats share packets.
-            let interval = HEARTBEAT_INTERVAL.as_nanos() as u64;
+            let interval = self.sweep.heartbeat_interval(now).as_nanos() as u64;
             self.heartbeat_at = Instant((now.0 + 1).next_multiple_of(interval));
             if health.is_sick() {
                 // A sick disk may give no input, so nothing else would prompt a handover.

@@ -17,6 +17,8 @@ use crate::context::Context;
 use crate::copy::VolumeCopy;
 use crate::digest::checkpoint;
 use crate::election::confirmation::Confirmations;
+use crate::message::Body;
+use crate::stragglers::Sweep;
 use crate::{Config, NodeTotals, Output, Status};
 
 /// A node's part in replicating the volumes of one shard.
@@ -32,6 +34,7 @@ pub struct Replicator<J> {
     is_absent: bool,
     started: Instant,
     heartbeat_at: Instant,
+    sweep: Sweep,
     confirmations: Confirmations,
     /// No copy's deadline is earlier.
     deadline: Instant,
@@ -76,6 +79,7 @@ impl<J: Journal> Replicator<J> {
             is_absent: false,
             started,
             heartbeat_at: now,
+            sweep: Sweep::default(),
             confirmations: Confirmations::default(),
             deadline: Instant::NEVER,
             cx: Context::new(config, journal, now),
@@ -114,6 +118,9 @@ impl<J: Journal> Replicator<J> {
     /// nothing else happens.
     pub fn turn(&mut self, now: Instant) -> Instant {
         self.cx.set_time(now);
+        if self.sweep.begin_turn(now) && self.cx.version >= Version::V5 {
+            self.cx.send_to_all(&Body::Overslept);
+        }
         while let Some(volume) = self.copies.dirty.pop() {
             let copy = self.copies.all.get_mut(&volume).expect("copies are never removed");
             copy.is_dirty = false;
@@ -135,7 +142,9 @@ impl<J: Journal> Replicator<J> {
         self.bound_history();
         self.send_heartbeats();
         let hedge_at = self.ask_for_confirmations();
-        self.deadline.min(self.heartbeat_at).min(hedge_at).min(checkpoint(&mut self.cx))
+        let due = self.deadline.min(self.heartbeat_at).min(hedge_at).min(checkpoint(&mut self.cx));
+        self.sweep.due = Some(due.max(now));
+        due
     }
 
     /// Has every copy advanced in the next turn.
@@ -211,6 +220,7 @@ impl<J: Journal> Replicator<J> {
             stalled: self.cx.is_stalled(),
             space_low: self.cx.disk.is_space_low(),
             slow: self.cx.disk.is_slow(now),
+            straggler: held.clone().any(|copy| copy.is_straggler(&self.cx)),
             volumes: held.map(|copy| copy.status(&self.cx)).collect(),
             forks: forks.map(|copy| copy.volume).collect(),
         }
