@@ -28,7 +28,7 @@ pub const STRAGGLER_LIMIT: Duration = Duration::from_millis(40);
 
 /// Answers are judged in periods of at least this long, and this many. A period goes by when they arrive,
 /// so all that a pause has held up falls into one.
-const PERIOD: Duration = Duration::from_millis(850);
+const PERIOD: Duration = Duration::from_secs(1);
 const ANSWERS_MIN: u32 = 5;
 
 /// A period is as bad as the worst answers that make up one part in this many.
@@ -114,7 +114,7 @@ impl Promptness {
     /// Takes the answer to a heartbeat that was sent at `asked`. Returns whether to complain.
     pub fn handle_answer(&mut self, now: Instant, asked: Instant, limit: Duration) -> bool {
         // Extra heartbeats follow one another's answers, so most are sent while the peer is quick.
-        if asked < self.sampled + HEARTBEAT_INTERVAL / 2 {
+        if (self.sampled..self.sampled + HEARTBEAT_INTERVAL / 2).contains(&asked) {
             return false;
         }
         self.sampled = asked;
