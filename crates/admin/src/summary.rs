@@ -25,6 +25,9 @@ pub struct Summary {
     pub available_bytes: u64,
     /// Whether its disk is too full for new data.
     pub disk_full: bool,
+    /// Whether its peers find it slow to answer, so that it would hand any volume on. Version 5.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub straggler: bool,
     /// What `emberfs status` reports on that node.
     pub problems: Vec<Problem>,
     /// The volumes that it serves as their primary, with their usage if it has been read.
@@ -90,6 +93,7 @@ impl From<&Status> for Summary {
             protocol: status.protocol,
             available_bytes: status.space.available,
             disk_full: status.engine.replication.space_low,
+            straggler: own.straggler,
             keys: status.keys.clone(),
             seal_keys: status.seal_keys.clone(),
             protections: status.protections.clone(),
