@@ -94,6 +94,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Damage: never restart empty, and repair by the block](damage.md)
 - [Full journals: no deadlock, and no node left waiting](full-journals.md)
 - [Full and slow disks: carry on without them](sick-disks.md)
+- [Stragglers: a slow primary hands over](stragglers.md)
 - [The primary's view of a volume](volume-tail.md)
 - [The shared area: where the contents of files live](shared-area.md)
 - [Cleaning segments](cleaning.md)

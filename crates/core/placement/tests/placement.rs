@@ -240,6 +240,19 @@ fn a_cordoned_node_hands_over_to_one_that_is_not_and_keeps_its_copies() {
 }
 
 #[test]
+fn a_straggler_is_no_successor_and_one_on_probation_is_the_last() {
+    for (shunned, other) in [(0, 5), (1, 3)] {
+        let mut copy = led(0, [3, 5]);
+        let is_shunned = |node| node != NodeId(other);
+        copy.replicas[shunned].on_probation = true;
+        assert_eq!(emberfs_placement::successor(&copy, |_| true), Some(NodeId(other)));
+        assert!(emberfs_placement::successor(&copy, is_shunned).is_some());
+        copy.replicas[shunned].straggler = true;
+        assert_eq!(emberfs_placement::successor(&copy, is_shunned), None);
+    }
+}
+
+#[test]
 fn a_rebuild_is_cancelled_if_its_new_node_is_drained() {
     let (mut nodes, mut planner) = (members(8, 2), Planner::new(NodeId(1), GRACE));
     let mut copies = [led(0, [-3, 5])];

@@ -279,9 +279,10 @@ impl Planner {
 
 /// A willing replica that could lead a volume at once. A node's volumes spread over all such.
 pub fn successor(copy: &VolumeStatus, is_willing: impl Fn(NodeId) -> bool) -> Option<NodeId> {
-    let sound = copy.replicas.iter().filter(|it| is_sound(it) && !it.thin).map(|it| it.node);
-    let able = sound.filter(|&node| is_willing(node));
-    able.min_by_key(|&node| shuffle((copy.volume, node)))
+    // A straggler would hand the volume straight back.
+    let sound = copy.replicas.iter().filter(|it| is_sound(it) && !it.thin && !it.straggler);
+    let able = sound.filter(|it| is_willing(it.node));
+    able.min_by_key(|it| (it.on_probation, shuffle((copy.volume, it.node)))).map(|it| it.node)
 }
 
 fn sound_replicas(copy: &VolumeStatus) -> usize {

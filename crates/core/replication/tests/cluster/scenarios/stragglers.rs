@@ -32,7 +32,9 @@ fn starve(world: &mut World, nodes: &[NodeId], period: Duration, span: Duration)
             world.run(period / 10);
         }
     }
-    nodes.iter().for_each(|&node| world.resume(node));
+    for &node in nodes {
+        world.resume(node);
+    }
 }
 
 fn is_straggler(world: &mut World, node: NodeId) -> bool {
