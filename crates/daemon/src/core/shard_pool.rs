@@ -31,6 +31,8 @@ struct Slot<S> {
     shard: Mutex<Option<S>>,
     /// The nanoseconds that its turns have taken in this period, on any thread.
     spent: AtomicU64,
+    /// When its oldest deferred call is overdue.
+    deferred_until: AtomicU64,
 }
 
 /// What an engine thread shows the others.
@@ -44,7 +46,10 @@ struct Home {
 impl<S> ShardPool<S> {
     /// Takes the shards in order.
     pub fn new(shards: Vec<S>, threads: usize) -> Self {
-        let slot = |shard| Slot { shard: Mutex::new(Some(shard)), spent: AtomicU64::new(0) }.into();
+        let slot = |shard| {
+            let (spent, deferred_until) = (0.into(), Instant::NEVER.0.into());
+            Slot { shard: Mutex::new(Some(shard)), spent, deferred_until }.into()
+        };
         let homes = (0..threads).map(|_| CachePadded::default()).collect();
         Self { slots: shards.into_iter().map(slot).collect(), homes }
     }
@@ -67,6 +72,17 @@ impl<S> ShardPool<S> {
     /// Removes every shard that is still there.
     pub fn remove_rest(&self) -> impl Iterator<Item = S> {
         ShardId::all().filter_map(|id| self.remove(id))
+    }
+
+    /// Shows when a shard's oldest deferred call is overdue. The caller has the shard's lock.
+    pub fn set_deferred_until(&self, id: ShardId, until: Instant) {
+        self.slots[id.index()].deferred_until.store(until.0, Relaxed);
+    }
+
+    /// The one of these shards that has the oldest deferred call, if any has one.
+    pub fn longest_deferred(&self, shards: impl Iterator<Item = ShardId>) -> Option<ShardId> {
+        let until = |id: ShardId| (self.slots[id.index()].deferred_until.load(Relaxed), id);
+        shards.map(until).min().filter(|&(until, _)| until != Instant::NEVER.0).map(|(_, id)| id)
     }
 
     pub fn add_spent(&self, id: ShardId, spent: Duration) {

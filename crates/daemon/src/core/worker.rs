@@ -1,6 +1,9 @@
 //! An engine thread: waits for input, by polling or by sleeping, and gives turns to the shards that
 //! have some. The first thread also runs the dispatcher.
 //!
+//! Calls that change nothing wait until a pass over the thread's shards finds no other work. The thread
+//! then begins the oldest, and looks again. So a commit waits behind at most one, unless they are overdue.
+//!
 //! A shard runs on one thread at a time, so nothing inside it needs a lock. It changes its home
 //! thread when the [`Balancer`] says so, and may get single turns from others ([`ShardPool`]).
 
@@ -156,6 +159,7 @@ impl Worker {
             }
             if !was_busy {
                 poller.idle(clock);
+                self.run_deferred(&mut clock, poller)?;
             }
             if clock - self.period_began >= balance::PERIOD {
                 self.end_period(clock, poller.has_spare_core(clock));
@@ -184,6 +188,20 @@ impl Worker {
         Ok(was_busy)
     }
 
+    /// Begins the oldest deferred call of the thread's own shards, or else of those that it covers for.
+    fn run_deferred(&self, clock: &mut Instant, poller: &mut Poller) -> Result<(), Error> {
+        let neglected = self.pool.neglected(self.balancer.thread(), *clock);
+        let neglected = || self.pool.longest_deferred(neglected.filter(|_| poller.is_polling()));
+        if let Some(id) = self.own_deferred().or_else(neglected) {
+            self.give_turn(id, clock, |shard, _| shard.run_deferred(poller))?;
+        }
+        Ok(())
+    }
+
+    fn own_deferred(&self) -> Option<ShardId> {
+        self.pool.longest_deferred(self.shards.iter().map(|it| it.id))
+    }
+
     /// Lets `run` give a shard a turn, unless it is having one elsewhere. Returns whether it took one.
     fn give_turn(
         &self,
@@ -195,6 +213,7 @@ impl Worker {
         let Some(shard) = slot.as_mut() else { return Ok(false) };
         // A shard that has failed gets no other turn, and is not dropped, as in `Self::run`.
         let has_run = run(shard, *clock).inspect_err(|_| std::mem::forget(slot.take()))?;
+        slot.as_ref().inspect(|it| self.pool.set_deferred_until(id, it.deferred_until()));
         if has_run {
             self.pool.add_spent(id, lap(clock));
         }
@@ -228,8 +247,9 @@ impl Worker {
     fn wait(&mut self, ready: &mut Ready, poller: &mut Poller) -> Result<(), Error> {
         let now = now();
         let is_wanted = !self.shards.is_empty() || self.dispatcher.is_some();
-        let may_sleep =
-            !(is_wanted && poller.polls(now, self.balancer.is_busy())) && self.inbox.may_sleep();
+        let may_sleep = !(is_wanted && poller.polls(now, self.balancer.is_busy()))
+            && self.own_deferred().is_none()
+            && self.inbox.may_sleep();
         // A thread other than the first must wake in time to give idle shards back.
         let is_borrowing = self.dispatcher.is_none() && is_wanted;
         let mut deadline = now + if is_borrowing { balance::PERIOD } else { SLEEP_MAX };

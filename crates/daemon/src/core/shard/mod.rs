@@ -7,7 +7,7 @@
 //!
 //! The shard polls the process logs. The records that were in them when the clock was read go to
 //! the engine first, so every other input sees the writes that returned before it was sent (R2,
-//! R9).
+//! R9). Only the calls that change nothing are deferred, each to a turn of its own.
 //!
 //! Each source of input is limited per turn, so a flood from one source cannot starve the others.
 
@@ -127,6 +127,8 @@ pub struct Shard {
     tend_at: Instant,
     /// Whether the thread was polling when this turn began.
     is_polling: bool,
+    /// Whether the library has had calls since the last whole turn, other than a few polls.
+    has_traffic: bool,
     /// Whether the engine may have work for idle moments.
     is_untidy: bool,
     is_asleep: bool,
@@ -214,6 +216,7 @@ impl Shard {
             deadline: Instant::default(),
             tend_at: Instant::default(),
             is_polling: false,
+            has_traffic: false,
             is_untidy: false,
             is_asleep: false,
             is_stopping: false,
@@ -274,30 +277,60 @@ impl Shard {
         }
         let is_ready = self.read_sockets(ready);
         self.inputs.extend(self.inbox.take().take(INPUTS_PER_TURN));
-        let is_due = self.advance_journal()?
+        let has_input = self.advance_journal()?
             || is_ready
             || !self.inputs.is_empty()
             || !self.messages.is_empty()
-            || lately >= self.deadline
-            || self.library.has_records();
-        if is_due {
-            let last_turn = std::mem::replace(&mut self.now, now());
-            if self.now - self.deadline.max(last_turn) > emberfs_types::LATE
-                && last_turn != Instant::default()
-                && let Some(began) = crate::freezes::began(&self.common.runtime_dir, self.now)
-            {
-                self.engine.handle_freeze(began.max(last_turn), self.now);
-            }
-            self.engine.set_time(self.now, wall_clock());
-            self.engine.set_version(self.common.version.get());
-            self.activity.set_time(self.now);
-            self.is_polling = poller.is_polling();
-            self.hand_in(poller)?;
-            self.carry_out(poller)?;
-        } else if self.is_untidy {
-            self.is_untidy = self.engine.tidy();
+            || lately >= self.deadline.min(self.library.deferred_until());
+        if !has_input && !self.library.has_records() {
+            self.is_untidy = self.is_untidy && self.engine.tidy();
+            return Ok(false);
         }
-        Ok(is_due)
+        self.gather(false, poller);
+        if !has_input && self.library.has_only_deferred() {
+            return Ok(false);
+        }
+        self.hand_in(poller)?;
+        self.carry_out(poller).map(|()| true)
+    }
+
+    /// When the oldest of the library's calls that let commits go first is overdue.
+    pub(super) fn deferred_until(&self) -> Instant {
+        self.library.deferred_until()
+    }
+
+    /// Takes a turn for that call, if there is one. It goes on waiting if a more urgent one has come.
+    pub(super) fn run_deferred(&mut self, poller: &mut Poller) -> Result<bool, Error> {
+        if self.is_asleep || self.deferred_until() == Instant::NEVER {
+            return Ok(false);
+        }
+        self.gather(true, poller);
+        self.hand_in(poller)?;
+        self.carry_out(poller).map(|()| true)
+    }
+
+    /// Begins a turn: reads the clock, and takes the records that were in the process logs by then.
+    fn gather(&mut self, is_free: bool, poller: &mut Poller) {
+        let last_turn = std::mem::replace(&mut self.now, now());
+        if self.now - self.deadline.max(last_turn) > emberfs_types::LATE
+            && last_turn != Instant::default()
+            && let Some(began) = crate::freezes::began(&self.common.runtime_dir, self.now)
+        {
+            self.engine.handle_freeze(began.max(last_turn), self.now);
+        }
+        self.engine.set_time(self.now, wall_clock());
+        self.engine.set_version(self.common.version.get());
+        self.activity.set_time(self.now);
+        self.is_polling = poller.is_polling();
+        let tree = Tree {
+            path_of: &|volume| Some(self.engine.placement(volume)?.path),
+            may_hold_lock: &|file, owner| self.engine.may_hold_lock(file, owner),
+            has_fenced_handle: &|it, file| self.engine.fenced_handle(it, file).is_some(),
+        };
+        self.has_traffic |= self.library.gather(self.now, &mut self.handles, tree);
+        if is_free && self.library.has_only_deferred() {
+            self.library.begin_deferred(&mut self.handles, tree);
+        }
     }
 
     /// Returns whether any of the shard's descriptors was ready.
@@ -318,12 +351,7 @@ impl Shard {
     }
 
     fn hand_in(&mut self, poller: &mut Poller) -> Result<(), Error> {
-        let tree = Tree {
-            path_of: &|volume| Some(self.engine.placement(volume)?.path),
-            may_hold_lock: &|file, owner| self.engine.may_hold_lock(file, owner),
-            has_fenced_handle: &|it, file| self.engine.fenced_handle(it, file).is_some(),
-        };
-        let mut has_traffic = self.library.gather(self.now, &mut self.handles, tree);
+        let mut has_traffic = std::mem::take(&mut self.has_traffic);
         self.report_flush()?;
         self.admit_library_calls();
 
