@@ -6,6 +6,7 @@
 //! write unread in the old log, or a change unanswered, the next daemon fences the process (R6).
 
 use std::io::IoSlice;
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
@@ -29,6 +30,7 @@ use rustix::thread::nanosleep;
 use crate::Served;
 use crate::appends::LoggedAppend;
 use crate::cache::ProcessCache;
+use crate::expectation::Expectation;
 use crate::hidden::{Hidden, LOCK_OWNERS, SOCKETS};
 use crate::mounts::{MOUNTS_MAX, MountId};
 use crate::process::Process;
@@ -460,7 +462,12 @@ impl Connection {
         let was_slow = &self.was_slow[if waits_for_lock { 2 } else { usize::from(is_sync) }];
         let began = now();
         HISTORY.note(request, began);
-        let polled = if was_slow.load(Relaxed) { None } else { self.poll(waiter, began) };
+        let expectation = Expectation::of(request);
+        let polled = match expectation.and_then(Expectation::window) {
+            _ if was_slow.load(Relaxed) => None,
+            Some(window) => self.poll_within(waiter, began, window),
+            None => self.poll(waiter, began),
+        };
         let outcome = polled.unwrap_or_else(|| {
             let outcome = if waits_for_lock {
                 self.sleep_for_lock(waiter, request)
@@ -470,8 +477,10 @@ impl Connection {
             was_slow.store(now() - began > SLOW * self.poll_limit(BUSY_POLL_MAX), Relaxed);
             outcome
         });
+        let took = now() - began;
+        expectation.inspect(|it| it.note(took));
         if is_sync {
-            self.sender.set_sync_time(now() - began);
+            self.sender.set_sync_time(took);
         }
         if outcome == Outcome::Failed(Errno::EIO) && (is_sync || request.mutates()) {
             self.sender.note_reported();
@@ -542,6 +551,20 @@ impl Connection {
                     BUSY_POLL_USED.store(began.0 - left.as_nanos() as u64, Relaxed);
                     return outcome;
                 }
+            }
+        }
+    }
+
+    /// Sleeps until `window` after the call began, and polls during it, if processors are spare.
+    fn poll_within(&self, waiter: &Waiter, began: Instant, window: Range<Duration>) -> Option<Outcome> {
+        self.control.yields().then_some(())?;
+        waiter.sleep(window.start);
+        waiter.note_awake();
+        let until = (began + window.end).min(now() + self.control.spin());
+        loop {
+            match waiter.outcome() {
+                None if now() < until && self.control.yields() => rustix::thread::sched_yield(),
+                outcome => return outcome,
             }
         }
     }

@@ -34,6 +34,7 @@ mod connection;
 mod descriptors;
 mod directory;
 mod exiting;
+mod expectation;
 mod file;
 mod file_lock;
 mod flushing;

@@ -309,6 +309,11 @@ impl Waiter<'_> {
         let _ = futex::wait(state, futex::Flags::empty(), Slot::ASLEEP, limit.as_ref());
     }
 
+    /// Tells the node that it need not wake this thread, until that sleeps again.
+    pub fn note_awake(&self) {
+        let _ = self.claim.state().compare_exchange(Slot::ASLEEP, Slot::WAITING, AcqRel, Acquire);
+    }
+
     /// Whether the node may have acted on the request.
     pub fn was_taken(&self) -> bool {
         self.claim.sender.memory.u64(TAKEN).load(Acquire) > self.published.place
