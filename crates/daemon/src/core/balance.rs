@@ -7,8 +7,9 @@
 //! - A busy thread sheds a shard, to the first thread that has room for it or else to the least busy.
 //! - The first thread also reads the mount and runs the quiet shards, so it sheds even its only busy
 //!   one. It always keeps the first shard.
-//! - While cores are spare, a thread sheds shards long before it is busy, because calls already queue
-//!   at half of its capacity (`journal/spreading-early.md`).
+//! - While cores are spare, two threads share the load evenly long before one is busy, because calls
+//!   already queue at half of its capacity. More join only while two could not keep up, since each polls
+//!   and so costs a core (`journal/two-polling-threads.md`).
 //! - A thread that has been quiet for a while gives its shards to an earlier one, and then sleeps.
 
 use std::sync::Arc;
@@ -29,12 +30,16 @@ const QUIET: u32 = 70;
 const QUIET_PERIODS: u32 = 10;
 /// A move between busy threads must leave the receiver this much less busy than the giver was.
 const MARGIN: u32 = 15;
-/// While cores are spare, a thread keeps no more than this average load. Two threads are then merged
-/// only below the second figure.
+/// While cores are spare, a thread that has more than this average load shares it. The first two are
+/// then merged only below the second figure.
 const EASY: u32 = 40;
 const EASY_MERGED: u32 = 33;
-/// The most threads that are used to keep below [`EASY`]. Each polls, and so costs a core.
-const EASY_THREADS: usize = 4;
+/// The most threads that are used to keep below [`EASY`].
+const EASY_THREADS: usize = 2;
+/// Another thread joins once they would each have more than this average load. It leaves once the
+/// others would have less than the second figure without it.
+const FULL: u32 = 78;
+const FULL_MERGED: u32 = 70;
 /// An average follows the load with a lag of about this many periods.
 const AVERAGE_PERIODS: u32 = 16;
 
@@ -105,6 +110,8 @@ impl Balancer {
         self.busy_periods = if is_busy { self.busy_periods + 1 } else { 0 };
         let decision = if self.busy_periods >= BUSY_PERIODS {
             self.shed(&shards, load)
+        } else if has_spare_core && self.me >= self.threads_needed(FULL_MERGED) {
+            self.leave(&averages)
         } else if has_spare_core && average > EASY {
             self.spread(&averages, average)
         } else {
@@ -134,18 +141,43 @@ impl Balancer {
         self.loads[thread].average.load(Relaxed)
     }
 
-    /// Gives the busiest shard that fits to the first thread that it leaves at ease.
+    /// How many threads carry the node's average load, if each takes up to `limit`.
+    fn threads_needed(&self, limit: u32) -> usize {
+        let total: u32 = (0..self.loads.len()).map(|it| self.average_of(it)).sum();
+        (total.div_ceil(limit) as usize).max(EASY_THREADS).min(self.loads.len())
+    }
+
+    /// The thread with the least average load, of those that are needed.
+    fn least_busy(&self, limit: u32) -> Option<usize> {
+        let others = (0..self.threads_needed(limit)).filter(|&it| it != self.me);
+        others.min_by_key(|&it| self.average_of(it))
+    }
+
+    /// Gives the least busy thread the shard that leaves the two most nearly even.
     fn spread(&mut self, averages: &[u32], average: u32) -> Option<Move> {
         self.quiet_periods = 0;
         // Calls that queue for one shard would queue on any thread.
         if average - averages.iter().max()? < MARGIN {
             return None;
         }
-        (1..self.loads.len().min(EASY_THREADS)).filter(|&to| to != self.me).find_map(|to| {
-            let room = EASY.saturating_sub(self.average_of(to));
-            let fitting = (0..averages.len()).filter(|&at| (1..=room).contains(&averages[at]));
-            Some(Move { shard: fitting.max_by_key(|&at| averages[at])?, to })
-        })
+        let to = self.least_busy(FULL)?;
+        let gap = average.saturating_sub(self.average_of(to));
+        let room = 1..=gap.saturating_sub(MARGIN);
+        let fitting = (0..averages.len()).filter(|&at| room.contains(&averages[at]));
+        Some(Move { shard: fitting.min_by_key(|&at| averages[at].abs_diff(gap / 2))?, to })
+    }
+
+    /// Gives a shard to a thread that is needed, once this one has not been for a while.
+    fn leave(&mut self, averages: &[u32]) -> Option<Move> {
+        let has_room = |&to: &usize| averages.first().is_some_and(|it| self.average_of(to) + it <= BUSY);
+        let to = self.least_busy(FULL_MERGED).filter(has_room).filter(|_| self.busy_periods == 0);
+        self.once_quiet(to)
+    }
+
+    /// Moves the first shard, once there has been a place for it in enough periods in a row.
+    fn once_quiet(&mut self, to: Option<usize>) -> Option<Move> {
+        self.quiet_periods = if to.is_some() { self.quiet_periods + 1 } else { 0 };
+        (self.quiet_periods >= QUIET_PERIODS).then_some(Move { shard: 0, to: to? })
     }
 
     fn shed(&mut self, shards: &[u32], load: u32) -> Option<Move> {
@@ -168,12 +200,9 @@ impl Balancer {
 
     /// `average` is the thread's, if cores are spare.
     fn merge(&mut self, shards: &[u32], load: u32, average: Option<u32>) -> Option<Move> {
-        let average = average.filter(|_| self.me < EASY_THREADS);
         let stays_easy = |to| average.is_none_or(|it| self.average_of(to) + it < EASY_MERGED);
         let to = (0..self.me).find(|&to| self.load_of(to) + load < QUIET && stays_easy(to));
-        let to = to.filter(|_| !shards.is_empty() && self.busy_periods == 0);
-        self.quiet_periods = if to.is_some() { self.quiet_periods + 1 } else { 0 };
-        (self.quiet_periods >= QUIET_PERIODS).then_some(Move { shard: 0, to: to? })
+        self.once_quiet(to.filter(|_| !shards.is_empty() && self.busy_periods == 0))
     }
 }
 
@@ -234,12 +263,20 @@ mod tests {
     #[test]
     fn spare_cores_keep_threads_at_ease_and_are_given_back() {
         let mut node = Node::new(9);
-        for (each, threads) in [(3, 1), (7, 2), (12, 3), (25, 4), (90, 9), (3, 1)] {
+        let steps = [(3, 1), (7, 2), (16, 2), (25, 3), (90, 9), (16, 2), (3, 1)];
+        for (each, threads) in steps {
             let demands = [0, each, each, each, each, each, each, each, each];
             node.run_with(demands, true);
             assert_eq!(node.run_with(demands, true), 0, "{each}% each: shards still move");
             assert_eq!(node.counts().iter().filter(|&&it| it > 0).count(), threads, "{each}% each");
         }
+    }
+
+    #[test]
+    fn two_threads_share_a_server_s_load_evenly() {
+        let mut node = Node::new(9);
+        node.run_with([0, 15, 15, 15, 15, 15, 15, 15, 15], true);
+        assert_eq!(node.counts()[..3], [5, 4, 0]);
     }
 
     #[test]
