@@ -169,7 +169,8 @@ impl Balancer {
 
     /// Gives a shard to a thread that is needed, once this one has not been for a while.
     fn leave(&mut self, averages: &[u32]) -> Option<Move> {
-        let has_room = |&to: &usize| averages.first().is_some_and(|it| self.average_of(to) + it <= BUSY);
+        let has_room =
+            |&to: &usize| averages.first().is_some_and(|it| self.average_of(to) + it <= BUSY);
         let to = self.least_busy(FULL_MERGED).filter(has_room).filter(|_| self.busy_periods == 0);
         self.once_quiet(to)
     }

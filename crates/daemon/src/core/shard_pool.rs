@@ -137,6 +137,17 @@ mod tests {
     }
 
     #[test]
+    fn the_oldest_deferred_call_of_the_shards_in_question_comes_first() {
+        let (pool, ids) =
+            (ShardPool::new(vec![(); ShardId::COUNT], 1), Vec::from_iter(ShardId::all()));
+        assert_eq!(pool.longest_deferred(ShardId::all()), None);
+        pool.set_deferred_until(ids[1], Instant(8));
+        pool.set_deferred_until(ids[5], Instant(7));
+        assert_eq!(pool.longest_deferred(ShardId::all()), Some(ids[5]));
+        assert_eq!(pool.longest_deferred(ShardId::all().take(5)), Some(ids[1]));
+    }
+
+    #[test]
     fn a_shard_that_no_thread_has_stopped_is_given_out_once_at_the_end() {
         let pool = ShardPool::new(ShardId::all().collect(), 2);
         pool.remove(ShardId::FIRST);

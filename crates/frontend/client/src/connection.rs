@@ -556,7 +556,12 @@ impl Connection {
     }
 
     /// Sleeps until `window` after the call began, and polls during it, if processors are spare.
-    fn poll_within(&self, waiter: &Waiter, began: Instant, window: Range<Duration>) -> Option<Outcome> {
+    fn poll_within(
+        &self,
+        waiter: &Waiter,
+        began: Instant,
+        window: Range<Duration>,
+    ) -> Option<Outcome> {
         self.control.yields().then_some(())?;
         waiter.sleep(window.start);
         waiter.note_awake();

@@ -37,9 +37,9 @@ impl Expectation {
         use FileCall::{Flush, Sync, SyncAndRenew, Write};
         match request {
             Request::File { call, .. } if call.waits() => None,
-            Request::File { call: Sync | SyncAndRenew | Flush | Write { sync: true, .. }, .. } => {
-                Some(&SYNCS)
-            }
+            Request::File {
+                call: Sync | SyncAndRenew | Flush | Write { sync: true, .. }, ..
+            } => Some(&SYNCS),
             Request::Path { call: PathCall::Link { .. } | PathCall::Rename { .. }, .. } => {
                 Some(&NAMINGS)
             }
@@ -58,5 +58,33 @@ impl Expectation {
         let (usual, took) = (self.0.load(Relaxed), took.min(USUAL_MAX).as_nanos() as u32);
         let near = took.clamp(usual - usual / 4, usual + usual / 4);
         self.0.store(if usual == 0 { took } else { (3 * usual + near) / 4 }, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The window after 200 calls, which take these microseconds in turn.
+    fn window_after(expectation: &Expectation, micros: &[u64]) -> Option<Range<Duration>> {
+        micros.iter().cycle().take(200).for_each(|&it| expectation.note(Duration::from_micros(it)));
+        expectation.window()
+    }
+
+    #[test]
+    fn short_calls_are_polled_for_from_their_start_despite_stalls() {
+        assert_eq!(Expectation::new().window(), None);
+        assert_eq!(window_after(&Expectation::new(), &[5_000_000, 100, 120, 150, 90]), None);
+    }
+
+    #[test]
+    fn the_window_follows_the_usual_end_of_long_calls() {
+        let expectation = Expectation::new();
+        window_after(&expectation, &[100]);
+        let window = window_after(&expectation, &[1150, 20, 1100, 50_000, 1200]).unwrap();
+        for (micros, is_inside) in [(900, false), (1100, true), (1200, true), (1500, false)] {
+            assert_eq!(window.contains(&Duration::from_micros(micros)), is_inside, "{window:?}");
+        }
+        assert_eq!(window_after(&expectation, &[100]), None);
     }
 }

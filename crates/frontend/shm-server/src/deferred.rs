@@ -19,7 +19,7 @@ use emberfs_types::Instant;
 use crate::channel::ChannelId;
 
 /// A call is overdue this long after it was published.
-pub const DEFERRED_MAX: Duration = Duration::from_millis(1);
+const DEFERRED_MAX: Duration = Duration::from_millis(1);
 
 /// The calls that have been taken from their logs and not begun, oldest first.
 #[derive(Default)]
@@ -60,5 +60,92 @@ const fn may_wait(request: &Request) -> bool {
             matches!(call, Read { .. } | ReadMore | List { .. } | Stat | Stage { .. })
         }
         _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use emberfs_host::Handles;
+    use emberfs_shm::{Hints, OpenId, PathCall, Start, Waiter};
+    use emberfs_types::{FileId, LockMode};
+
+    use super::*;
+    use crate::Server;
+    use crate::rig::{TREE, connect};
+
+    /// No file is open, so such a call is answered as soon as it begins.
+    const fn on_file(call: FileCall) -> Request {
+        Request::File { file: FileId::ROOT, open: OpenId(1), call }
+    }
+
+    /// Which of these calls have been answered after `then`. That gets a time at which none is overdue yet.
+    fn answers(calls: &[FileCall], then: impl Fn(&mut Server, Instant)) -> Vec<bool> {
+        loop {
+            let dir = tempfile::tempdir().unwrap();
+            let (mut server, ring, sender) = connect(dir.path());
+            let began = emberfs_shm::now();
+            let waiters: Vec<Waiter> =
+                calls.iter().map(|&it| sender.ask(&on_file(it), &[]).unwrap()).collect();
+            let now = emberfs_shm::now();
+            if now - began < DEFERRED_MAX {
+                ring();
+                then(&mut server, now);
+                return waiters.iter().map(|it| it.outcome().is_some()).collect();
+            }
+        }
+    }
+
+    fn gather(server: &mut Server, now: Instant) {
+        server.gather(now, &mut Handles::default(), TREE);
+    }
+
+    const CALLS: [FileCall; 4] =
+        [FileCall::Stat, FileCall::Read { offset: 0, len: 1 }, FileCall::Sync, FileCall::Stat];
+
+    #[test]
+    fn an_fsync_passes_earlier_reads_which_then_begin_oldest_first() {
+        assert_eq!(answers(&CALLS, gather), [false, false, true, false]);
+        let one_more = |server: &mut Server, now| {
+            gather(server, now);
+            server.begin_deferred(&mut Handles::default(), TREE);
+        };
+        assert_eq!(answers(&CALLS, one_more), [true, false, true, false]);
+    }
+
+    #[test]
+    fn every_overdue_call_begins_even_in_a_turn_that_has_an_fsync() {
+        assert_eq!(answers(&CALLS, |server, now| gather(server, now + DEFERRED_MAX)), [true; 4]);
+    }
+
+    #[test]
+    fn a_deferred_call_keeps_its_shard_from_sleeping_and_from_stopping() {
+        let check = |server: &mut Server, now| {
+            gather(server, now);
+            while server.poll().is_some() {}
+            assert!(!server.has_records() && !server.may_sleep());
+            server.stop();
+            assert!(!server.is_settled());
+            gather(server, server.deferred_until());
+            assert!(server.is_settled());
+        };
+        assert_eq!(answers(&[FileCall::Stat], check), [true]);
+    }
+
+    #[test]
+    fn no_change_lock_or_close_is_deferred() {
+        let on_path = |call| Request::Path { start: Start::Mount, call, hints: Hints::default() };
+        let open = |flags| on_path(PathCall::Open { flags, mode: 0 });
+        for request in [
+            open(libc::O_CREAT),
+            open(libc::O_TRUNC),
+            on_path(PathCall::Remove { directory: false }),
+            on_file(FileCall::Write { offset: None, sync: false }),
+            on_file(FileCall::Flock { mode: LockMode::Unlocked, wait: false }),
+            on_file(FileCall::Flush),
+            Request::Close { open: OpenId(1) },
+        ] {
+            assert!(!may_wait(&request), "{request:?}");
+        }
+        assert!(may_wait(&open(libc::O_WRONLY | libc::O_APPEND)));
     }
 }

@@ -214,39 +214,16 @@ impl Server {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::net::UnixStream;
-    use std::sync::{Arc, Mutex};
-
-    use emberfs_host::{FailStop, Handles, Processes};
-    use emberfs_shm::{FileCall, Handshake, OpenId, Request, Sender, now};
-    use emberfs_types::{FileId, Version};
+    use emberfs_host::Handles;
+    use emberfs_shm::{FileCall, OpenId, Request, now};
+    use emberfs_types::FileId;
     use rustix::event::{PollFd, PollFlags, Timespec, poll};
-    use rustix::net::{RecvFlags, recv};
 
     use super::*;
-    use crate::{NodeWide, Tree};
+    use crate::rig::{TREE, connect};
 
     const REQUEST: Request =
         Request::File { file: FileId::ROOT, open: OpenId(1), call: FileCall::Sync };
-
-    /// A server, a way to ring its bell and wake it, and a log.
-    fn connect(path: &Path) -> (Server, impl Fn(), Sender) {
-        let processes = Arc::new(Mutex::new(Processes::new().unwrap()));
-        let node = NodeWide::new(None, processes, || Version::NEWEST).unwrap();
-        let fail_stop = FailStop::default();
-        let server =
-            Server::start(ShardId::FIRST, path, path, Duration::ZERO, fail_stop, node.into())
-                .unwrap();
-        let socket = UnixStream::connect(path.join(emberfs_shm::SOCKET)).unwrap();
-        recv(&socket, &mut [0], RecvFlags::PEEK).unwrap();
-        let (Handshake { bell, .. }, files) = Handshake::receive(socket.as_fd()).unwrap();
-        let sender = Sender::map(files.log.as_fd()).unwrap();
-        let ring = move || {
-            emberfs_shm::Ringer::map(files.doorbell.as_fd()).unwrap().ring(bell);
-            rustix::io::write(&files.socket, &bell.datagram()).unwrap();
-        };
-        (server, ring, sender)
-    }
 
     #[test]
     fn a_bell_wakes_the_shard_even_while_that_stops() {
@@ -282,16 +259,12 @@ mod tests {
     fn a_few_polls_keep_no_thread_awake_but_a_long_run_does() {
         let dir = tempfile::tempdir().unwrap();
         let (mut server, _, sender) = connect(dir.path());
-        let tree = Tree {
-            path_of: &|_| None,
-            may_hold_lock: &|_, _| false,
-            has_fenced_handle: &|_, _| false,
-        };
         let poll = Request::File { file: FileId::ROOT, open: OpenId(1), call: FileCall::Stat };
         let is_busy = |_| {
             let waiter = sender.ask(&poll, &[]).unwrap();
             server.answer_bell(Bell::new(0));
-            let is_busy = server.gather(now(), &mut Handles::default(), tree);
+            let is_busy = server.gather(now(), &mut Handles::default(), TREE);
+            server.begin_deferred(&mut Handles::default(), TREE);
             assert!(waiter.outcome().is_some());
             is_busy
         };
@@ -302,12 +275,7 @@ mod tests {
     fn the_first_turn_after_a_stall_takes_every_record_without_a_bell() {
         let dir = tempfile::tempdir().unwrap();
         let (mut server, _, sender) = connect(dir.path());
-        let tree = Tree {
-            path_of: &|_| None,
-            may_hold_lock: &|_, _| false,
-            has_fenced_handle: &|_, _| false,
-        };
-        let mut gather = |at| server.gather(at, &mut Handles::default(), tree);
+        let mut gather = |at| server.gather(at, &mut Handles::default(), TREE);
         let began = now();
         assert!(!gather(began));
         let _waiter = sender.ask(&REQUEST, &[]).unwrap();
