@@ -132,9 +132,14 @@ impl Poller {
 
     /// Ends a pass of the loop that found nothing to do.
     pub fn idle(&self, now: Instant) {
-        if now < self.policy.convoy_ends
-            || self.flusher.as_ref().is_some_and(Flusher::needs_processor)
-        {
+        if now < self.policy.convoy_ends {
+            yield_now();
+        }
+    }
+
+    /// Lets the flusher run, if it may be waiting for this thread's processor.
+    pub fn yield_to_flusher(&self) {
+        if self.flusher.as_ref().is_some_and(Flusher::needs_processor) {
             yield_now();
         }
     }

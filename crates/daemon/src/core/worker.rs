@@ -158,8 +158,10 @@ impl Worker {
                 journal.start_flush();
             }
             if !was_busy {
-                poller.idle(clock);
-                self.run_deferred(&mut clock, poller)?;
+                poller.yield_to_flusher();
+                if !self.run_deferred(&mut clock, poller)? {
+                    poller.idle(clock);
+                }
             }
             if clock - self.period_began >= balance::PERIOD {
                 self.end_period(clock, poller.has_spare_core(clock));
@@ -189,13 +191,11 @@ impl Worker {
     }
 
     /// Begins the oldest deferred call of the thread's own shards, or else of those that it covers for.
-    fn run_deferred(&self, clock: &mut Instant, poller: &mut Poller) -> Result<(), Error> {
+    fn run_deferred(&self, clock: &mut Instant, poller: &mut Poller) -> Result<bool, Error> {
         let neglected = self.pool.neglected(self.balancer.thread(), *clock);
         let neglected = || self.pool.longest_deferred(neglected.filter(|_| poller.is_polling()));
-        if let Some(id) = self.own_deferred().or_else(neglected) {
-            self.give_turn(id, clock, |shard, _| shard.run_deferred(poller))?;
-        }
-        Ok(())
+        let Some(id) = self.own_deferred().or_else(neglected) else { return Ok(false) };
+        self.give_turn(id, clock, |shard, _| shard.run_deferred(poller))
     }
 
     fn own_deferred(&self) -> Option<ShardId> {

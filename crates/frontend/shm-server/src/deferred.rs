@@ -18,8 +18,9 @@ use emberfs_types::Instant;
 
 use crate::channel::ChannelId;
 
-/// A call is overdue this long after it was published.
-const DEFERRED_MAX: Duration = Duration::from_millis(1);
+/// A call is overdue this long after it was published. A longer limit gains commits nothing, and costs a
+/// saturated thread throughput, since its batches of commits shrink.
+const DEFERRED_MAX: Duration = Duration::from_micros(300);
 
 /// The calls that have been taken from their logs and not begun, oldest first.
 #[derive(Default)]
