@@ -10,6 +10,9 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Where the time goes, with every server loaded](where-the-time-goes.md)
 - [Where the tail of a server's load comes from](server-tail.md)
 - [The tail of a commit on disk](disk-tail.md)
+- [Commits go ahead of walks and reads](commits-go-first.md)
+- [Two polling threads, and more only in a burst](two-polling-threads.md)
+- [Callers poll only near a commit's expected end](polling-near-the-end.md)
 - [Background work in the tail of a commit](background-io.md)
 - [Checkpoints in the tail of a commit](checkpoint-tail.md)
 - [Profile-guided optimization, and huge pages](guided-optimization.md)

@@ -139,7 +139,7 @@ mod tests {
     #[test]
     fn the_oldest_deferred_call_of_the_shards_in_question_comes_first() {
         let (pool, ids) =
-            (ShardPool::new(vec![(); ShardId::COUNT], 1), Vec::from_iter(ShardId::all()));
+            (ShardPool::new(vec![(); ShardId::COUNT], 1), ShardId::all().collect::<Vec<_>>());
         assert_eq!(pool.longest_deferred(ShardId::all()), None);
         pool.set_deferred_until(ids[1], Instant(8));
         pool.set_deferred_until(ids[5], Instant(7));

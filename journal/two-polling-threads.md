@@ -1,0 +1,19 @@
+# Two polling threads, and more only in a burst
+
+> - **Problem.** Under a server's load a node used 4.2 cores, and three of them only polled. Each thread [kept below 40%](spreading-early.md), because commits queued behind every other call.
+> - **Decision.** Now that [commits go first](commits-go-first.md), two threads share the load evenly. Another joins when they would average over 78%, or when one has been over 85% for 30 ms.
+> - **Result.** 2.25 cores, from 4.3, at the same median and a p99 that is a quarter higher.
+
+The method is that of [commits-go-first.md](commits-go-first.md). The two variants alternated every second, on a quiet host.
+
+| tmpfs, µs | p50 / p90 / p99 | the node's cores | time in turns, in cores |
+| --- | --- | --- | --- |
+| four threads | 245 / 374 / 674 | 4.30 | 1.42 |
+| two | 243 / 386 / 837 | 2.25 | 1.14 |
+
+Two threads do a fifth less work for the same calls, since they batch more and share fewer cache lines. On a slower host the same load took 1.5 cores of turns, and a third thread stayed.
+
+**Only lowering the old limit from four threads to two was wrong.** Four threads still polled. Our reading: the second thread took shards up to 40%, and the first kept all the rest, so it soon counted as busy and started a third.
+That one then never left, because it merged only into a thread that had room for all its shards at once. The count of threads now follows from the node's whole load, and the shards are spread evenly over that many.
+
+**One thread cannot carry the load.** It falls behind in bursts, callers then sleep, and waking them takes another eighth of it. Its p99 was 0.1 to 0.4 s.
