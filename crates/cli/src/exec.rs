@@ -17,7 +17,7 @@ const PLACES: [&str; 3] = [".", "../lib/emberfs", "../lib"];
 #[derive(Args)]
 #[command(
     after_help = "This command only adds the library to LD_PRELOAD. With --real-descriptors it also sets \
-                        EMBERFS_DESCRIPTORS=real. A program that clears \
+                        EMBERFS_DESCRIPTORS=real, and with --defer it sets EMBERFS_DEFER to the command's pid. A program that clears \
                         its children's environment must be told to pass these on: in Dovecot, with \
                         import_environment. `emberfs status` shows who is using the library."
 )]
@@ -28,13 +28,19 @@ pub struct Arguments {
     /// that make system calls without the C library
     #[arg(long)]
     real_descriptors: bool,
+    // `emberfs_client::DEFER_VARIABLE` says what it gains, and why it is off.
+    /// Let links, renames and closes return before they are committed. Each process waits for that before
+    /// it tells anyone, and is killed if one is lost. Not for programs that talk through shared memory or
+    /// without the C library
+    #[arg(long, conflicts_with = "real_descriptors")]
+    defer: bool,
     /// The program and its arguments
     #[arg(required = true, trailing_var_arg = true, value_name = "COMMAND")]
     command: Vec<OsString>,
 }
 
 /// Returns only if the program cannot be run, with the code that a shell would give.
-pub fn run(Arguments { command, real_descriptors }: &Arguments) -> Result<ExitCode> {
+pub fn run(Arguments { command, real_descriptors, defer }: &Arguments) -> Result<ExitCode> {
     let mut preload = library()?.into_os_string();
     if let Some(others) = env::var_os("LD_PRELOAD").filter(|others| !others.is_empty()) {
         preload.extend([":".as_ref(), others.as_os_str()]);
@@ -43,6 +49,8 @@ pub fn run(Arguments { command, real_descriptors }: &Arguments) -> Result<ExitCo
         .args(&command[1..])
         .env("LD_PRELOAD", preload)
         .envs(real_descriptors.then_some(("EMBERFS_DESCRIPTORS", "real")))
+        // A server that the command leaves behind then goes back to waiting.
+        .envs(defer.then(|| ("EMBERFS_DEFER", std::process::id().to_string())))
         .exec();
     eprintln!("emberfs: cannot run {}: {error}", command[0].display());
     Ok(ExitCode::from(if error.kind() == ErrorKind::NotFound { 127 } else { 126 }))

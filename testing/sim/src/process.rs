@@ -95,6 +95,7 @@ impl Process {
 }
 
 /// What follows an answer.
+#[expect(clippy::large_enum_variant, reason = "it is only returned")]
 enum Next {
     Call(Call),
     Return(Outcome),
@@ -193,6 +194,7 @@ impl World {
         if self.setup.has_walks && self.rng.random() && self.begin_walk(node, step, &call) {
             return;
         }
+        call.caller.defers = step.action == Action::Rename && writer.is_multiple_of(2);
         if let Some(arrival) = self.permit_for(node, &call) {
             call.arrival = arrival;
             self.coverage[Path::LoggedWrites] += 1;

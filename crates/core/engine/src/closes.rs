@@ -4,6 +4,7 @@
 //! lost (R6). So a close sends nothing. Its error lifts no fence, since few programs look at it.
 //!
 //! An exit's close cannot fail, since nobody would see that. The library *checks* the exit first.
+//! A process that has deferred calls *pays* for them with much the same check.
 //!
 //! The release of a lock waits in the same way for its holder's changes in other volumes.
 
@@ -52,6 +53,7 @@ pub struct CommitWait {
 enum Waiter {
     Call(CallId),
     ExitCheck(CallId),
+    Payment(CallId),
     Release(CommitWait),
 }
 
@@ -91,6 +93,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.begin_close(Close { process, open: None, began }, Waiter::ExitCheck(id))
     }
 
+    /// As [`Self::handle_exit_check`], for a process that is about to reveal its deferred calls. It fails for any
+    /// fence, since the call that got the fence's error said nothing of those.
+    pub fn handle_payment(&mut self, id: CallId, process: ProcessId) -> Option<Answer> {
+        self.begin_close(Close { process, open: None, began: self.shared.now }, Waiter::Payment(id))
+    }
+
     /// The processes whose changes have returned, and are not known to be committed. Some come repeatedly.
     pub fn uncommitted_writers(&self) -> impl Iterator<Item = ProcessId> {
         self.writers.uncommitted_writers()
@@ -112,6 +120,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         let behind = self.shared.stalls.before_close(close.process, close.began);
         let mut waiting = WaitingClose { waiter, close, behind, left };
         let answer = self.poll_close(&mut waiting);
+        self.shared.counters.commit_waits += u64::from(answer.is_none());
         self.closes.extend(answer.is_none().then_some(waiting));
         answer
     }
@@ -143,7 +152,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     pub(crate) fn finish_closes(&mut self) {
         for mut waiting in std::mem::take(&mut self.closes) {
             match (self.poll_close(&mut waiting), waiting.waiter) {
-                (Some(answer), Waiter::Call(id) | Waiter::ExitCheck(id)) => {
+                (Some(answer), Waiter::Call(id) | Waiter::ExitCheck(id) | Waiter::Payment(id)) => {
                     self.shared.answer(id, answer);
                 }
                 (Some(_), Waiter::Release(wait)) => self.end_commit_wait(wait, &waiting.close),
@@ -157,8 +166,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         WaitingClose { waiter, close, behind, left }: &mut WaitingClose,
     ) -> Option<Answer> {
         // An exit also waits for the end of its lock files. A release must not, since those may wait for it.
-        let is_exit = close.open.is_none() && !matches!(waiter, Waiter::Release(_));
-        let is_check = matches!(waiter, Waiter::ExitCheck(_));
+        let is_exit =
+            close.open.is_none() && matches!(waiter, Waiter::Call(_) | Waiter::ExitCheck(_));
+        let is_check = matches!(waiter, Waiter::ExitCheck(_) | Waiter::Payment(_));
         left.retain_mut(|(volume, stage)| {
             self.holds_close(close, *volume, stage)
                 || (is_exit
@@ -180,6 +190,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         if let Some(stall) = behind.filter(|_| !left.is_empty()) {
             self.shared.stalls.note_close(close.process, stall, self.shared.now);
         }
+        let has_lost = || match waiter {
+            Waiter::Payment(_) => self.writers.is_fenced(close.process),
+            _ => self.writers.has_unreported_loss(close.process),
+        };
         Some(match close.open {
             // As on Linux, a close does not repeat an error that its descriptor has just given.
             Some((file, handle))
@@ -194,7 +208,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             Some((file, _)) if !left.is_empty() => {
                 Err(EioCause::Timeout.report(file, close.process.pid))
             }
-            None if is_check && self.writers.has_unreported_loss(close.process) => {
+            None if is_check && has_lost() => {
                 Err(EioCause::Fenced.report(FileId::ROOT, close.process.pid))
             }
             None if is_check && !left.is_empty() => {

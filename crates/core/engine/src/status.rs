@@ -90,6 +90,15 @@ pub struct Counters {
     pub inheritances: u64,
     /// Sessions ended here.
     pub sessions_ended: u64,
+    /// Calls and closes whose answers waited here for a commit.
+    #[serde(default)]
+    pub commit_waits: u64,
+    /// Calls that waited here for a confirmation before they began.
+    #[serde(default)]
+    pub confirmation_waits: u64,
+    /// Calls sent to a primary on another node.
+    #[serde(default)]
+    pub remote_calls: u64,
 }
 
 impl Status {

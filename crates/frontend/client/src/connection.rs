@@ -18,7 +18,7 @@ use emberfs_shm::{
     Bell, ControlView, Counter, ExecCookie, FileCall, Generation, Handshake, Outcome, Probe,
     Published, Refusal, Request, Ringer, Sender, Waiter, Woken, now,
 };
-use emberfs_types::{Errno, Instant, ShardId, VolumeId, WAIT_MAX};
+use emberfs_types::{Errno, Instant, ShardId, Version, VolumeId, WAIT_MAX};
 use rustix::event::Timespec;
 use rustix::fs::OFlags;
 use rustix::io::Errno as Raw;
@@ -27,7 +27,6 @@ use rustix::net::{connect, send, socket_with};
 use rustix::process::{Signal, geteuid, kill_process};
 use rustix::thread::nanosleep;
 
-use crate::Served;
 use crate::appends::LoggedAppend;
 use crate::cache::ProcessCache;
 use crate::expectation::Expectation;
@@ -35,8 +34,8 @@ use crate::hidden::{Hidden, LOCK_OWNERS, SOCKETS};
 use crate::mounts::{MOUNTS_MAX, MountId};
 use crate::process::Process;
 use crate::surroundings::Surroundings;
-use crate::sys;
 use crate::turns::{HISTORY, Turn};
+use crate::{Served, debts, sys};
 
 /// A call fails when its node has not run for this long (R11).
 pub const NODE_TIMEOUT: Duration = WAIT_MAX;
@@ -84,7 +83,7 @@ impl ChannelKey {
         Self { mount, shard: ShardId::of(volume) }
     }
 
-    const fn index(self) -> usize {
+    pub const fn index(self) -> usize {
         self.mount.index * ShardId::COUNT + self.shard.index()
     }
 
@@ -114,6 +113,18 @@ impl ChannelSlot {
         let is_in_log = connection.as_ref().is_some_and(|it| it.sender.has_unconfirmed());
         Some(is_in_log || self.was_unconfirmed.load(Relaxed))
     }
+
+    /// Pays the debts of the connection with a serial number, and returns whether they were safe. `None` if that
+    /// connection has ended.
+    pub fn pay(&self, serial: u32) -> Option<bool> {
+        let connection = self.connection.try_read().ok()?;
+        let connection = connection.as_ref().filter(|it| it.serial == serial)?;
+        if !connection.sender.has_debt() {
+            return Some(true);
+        }
+        connection.is_usable().then_some(())?;
+        Some(done(connection.ask(&Request::Pay, &[], Retry::Briefly)?.outcome)?.is_ok())
+    }
 }
 
 pub struct Connection {
@@ -130,6 +141,8 @@ pub struct Connection {
     /// The user who runs the node.
     owner: u32,
     pub fail_stop: bool,
+    /// The newest version whose requests the node takes.
+    pub version: Version,
     /// Without one, the node takes no call on a path.
     _cookie: Option<ExecCookie>,
     /// Held while staging a write, because the node keeps only one staged write per channel.
@@ -241,6 +254,7 @@ impl Process {
 
     /// Notes that the program is getting an error for a change or a sync, which stands for its earlier changes too.
     pub fn note_reported(&self, key: ChannelKey) {
+        debts::pay_for_good();
         self.channels.get(key.index()).inspect(|it| it.was_unconfirmed.store(false, Relaxed));
         self.with_old_connection(key, |it| {
             it.sender.note_reported();
@@ -339,6 +353,7 @@ impl Connection {
             key,
             channel: handshake.channel,
             fail_stop: handshake.fail_stop,
+            version: handshake.version,
             _cookie: sys::preserving_errno(|| ExecCookie::new(handshake.channel).ok()),
             staging: Mutex::new(()),
             last_append: Mutex::new(None),
@@ -459,7 +474,8 @@ impl Connection {
         let waits_for_lock = matches!(request, Request::File { call, .. } if call.waits());
         let is_sync =
             matches!(request, Request::File { call: FileCall::Sync | FileCall::SyncAndRenew, .. });
-        let was_slow = &self.was_slow[if waits_for_lock { 2 } else { usize::from(is_sync) }];
+        let commits = is_sync || *request == Request::Pay;
+        let was_slow = &self.was_slow[if waits_for_lock { 2 } else { usize::from(commits) }];
         let began = now();
         HISTORY.note(request, began);
         let expectation = Expectation::of(request);
@@ -482,8 +498,11 @@ impl Connection {
         if is_sync {
             self.sender.set_sync_time(took);
         }
-        if outcome == Outcome::Failed(Errno::EIO) && (is_sync || request.mutates()) {
-            self.sender.note_reported();
+        if outcome == Outcome::Failed(Errno::EIO) && *request != Request::Pay {
+            debts::pay_for_good();
+            if is_sync || request.mutates() {
+                self.sender.note_reported();
+            }
         }
         outcome
     }

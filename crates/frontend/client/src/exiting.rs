@@ -13,7 +13,7 @@ use crate::connection::{CHANNELS_MAX, ChannelSlot};
 use crate::hidden::LOCK_OWNERS;
 use crate::open_file::{Descriptor, with_descriptor};
 use crate::process::Process;
-use crate::sys;
+use crate::{debts, sys};
 
 const MESSAGE: &[u8] = b"emberfs: killed in place of exiting with 0, since a change may be lost\n";
 
@@ -31,8 +31,9 @@ pub fn confirm_changes() -> Result<(), Errno> {
     })
 }
 
-/// Comes last in an exit. Any status but 0 tells of a failure already, and is kept.
+/// Comes last in an exit. Any status but 0 tells of a failure already, and is kept unless a debt is lost.
 pub fn check_exit(status: i32) {
+    debts::pay_for_good();
     if is_success(status) && confirm_changes().is_err() {
         kill();
     }
@@ -47,6 +48,7 @@ pub fn check_thread_exit(status: i32) {
 
 /// The same for `exit`, which would flush the streams only after this, and ignore their errors.
 pub(crate) fn check_exit_with_streams(status: i32) {
+    debts::pay_for_good();
     if is_success(status) && sys::flush_streams(crate::io::is_on_mount).is_some_and(means_loss) {
         kill();
     }

@@ -38,13 +38,20 @@ impl Changes {
     }
 }
 
-/// Waits until the changes through a lazy file are committed. `None` if the node could not be asked.
+/// Waits until the changes through a lazy file are committed, or [owes](crate::debts) that wait. `None` if the node could not be asked.
 pub fn flush(lazy: &Lazy) -> Served<()> {
     if lazy.is_directory() || lazy.changes.are_committed() {
         return Some(Ok(()));
     }
     let request = Request::File { file: lazy.file(), open: lazy.open(), call: FileCall::Flush };
     lazy.process.serve(lazy.key(), |connection| {
+        let (process, volume) = (lazy.process, lazy.file().volume);
+        if process.may_defer(connection) && connection.guard_exit(process).is_some() {
+            process.pay_unless_in(connection, volume);
+            connection.sender.note_debt();
+            process.owe(connection, volume);
+            return Some(Ok(()));
+        }
         lazy.changes.commit(|| done(connection.ask(&request, &[], Retry::Briefly)?.outcome))
     })
 }

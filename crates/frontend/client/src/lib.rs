@@ -31,6 +31,7 @@
 mod appends;
 mod cache;
 mod connection;
+mod debts;
 mod descriptors;
 mod directory;
 mod exiting;
@@ -64,6 +65,7 @@ mod turns;
 mod upgrade;
 mod watching;
 
+pub use debts::DEFER_VARIABLE;
 pub use file::{File, Metadata, hard_link, metadata, remove_file, rename};
 pub use settings::DESCRIPTORS_VARIABLE;
 
@@ -72,6 +74,7 @@ pub use settings::DESCRIPTORS_VARIABLE;
 pub mod calls {
     pub use emberfs_shm::Attributes;
 
+    pub use crate::debts::{pay, pay_before_close};
     pub use crate::descriptors::{
         Number, are_lazy_duplicates, close_range, closing, duplicate, forget, get_flags,
         is_lazy_directory, leave_to_kernel, set_close_on_exec, set_flags, was_created,

@@ -99,6 +99,7 @@ pub fn drop_at_close(lazy: &Lazy) -> Option<()> {
     let call = FileCall::Lock { mode: LockMode::Unlocked, start: 0, end: Lock::END, wait: false };
     let request = Request::File { file, open: lazy.open(), call };
     process.with_connection(key, |connection| {
+        process.pay_unless_in(connection, file.volume);
         let ask = || connection.ask(&request, &[], Retry::Briefly).map(|reply| reply.outcome);
         let mut outcome = ask()?;
         if outcome == Outcome::UnknownLockOwner {
@@ -112,6 +113,7 @@ pub fn drop_at_close(lazy: &Lazy) -> Option<()> {
 
 /// Says that the kernel has been given a call that may take an `fcntl` lock.
 pub fn note_kernel_lock(fd: BorrowedFd) {
+    crate::debts::note_kernel_lock();
     if let Some((process, mount, cached)) = kernel_stat(fd) {
         process.locked.insert(FileId::from_number(cached.stx_ino), mount.device);
     }

@@ -75,6 +75,7 @@ impl OpenFile<'_> {
 
     /// Publishes a logged write, unless the grant has been revoked or the log is full.
     pub fn log(&self, request: &Request, data: &[IoSlice], generation: Generation) -> Option<()> {
+        self.process.pay_unless_in(self.connection, self.file.volume);
         self.connection.log(request, data, generation).then(|| {
             self.connection.cache.own_writes.note(self.file);
             self.note_change();

@@ -259,6 +259,9 @@ impl OpenFile<'_> {
 
     /// Also gives the id under which the call was made. Another thread may have changed it since.
     pub fn ask_with_id(&self, call: FileCall, payload: &[IoSlice]) -> Option<(Reply<'_>, OpenId)> {
+        if !call.only_looks() {
+            self.process.pay_unless_in(self.connection, self.file.volume);
+        }
         let ask = |open| {
             let request = Request::File { file: self.file, open, call };
             if request.mutates() {

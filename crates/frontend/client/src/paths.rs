@@ -17,7 +17,7 @@ use crate::shard_hints::HintKey;
 use crate::sys::{BlockedSignals, NoCancellation};
 use crate::table::{Lazy, Opened, Vacancy};
 use crate::threads::is_like_main_thread;
-use crate::{Served, Stat, descriptors, kept_paths, settings, streams, upgrade};
+use crate::{Served, Stat, debts, descriptors, kept_paths, settings, streams, upgrade};
 
 /// The flags of `open` that an open file keeps.
 const KEPT_FLAGS: i32 = libc::O_ACCMODE
@@ -188,7 +188,21 @@ impl<'a> MountPath<'a> {
             connection.guard_exit(self.process)?;
         }
         let retry = if self.lazy.is_some() { Retry::Briefly } else { Retry::Never };
-        let ask = || connection.ask(&request, &[self.path, b"\0", second].map(IoSlice::new), retry);
+        let ask = || loop {
+            let has_debt = request.mutates() && self.process.state_terms(connection);
+            let paths = [self.path, b"\0", second].map(IoSlice::new);
+            let reply = connection.ask(&request, &paths, retry)?;
+            match reply.outcome {
+                // The path may have led to another volume than the debt's.
+                Outcome::Declined if has_debt => {
+                    debts::pay();
+                    continue;
+                }
+                Outcome::Deferred(volume) => self.process.owe(connection, volume),
+                _ => {}
+            }
+            return Some(reply);
+        };
         if let reply @ Some(_) = Some(ask()?).filter(|reply| reply.outcome != Outcome::Unproven) {
             return reply;
         }

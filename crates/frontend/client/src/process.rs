@@ -17,6 +17,7 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use rustix::process::{Pid, getpid};
 
 use crate::connection::{CHANNELS_MAX, ChannelSlot};
+use crate::debts::Debt;
 use crate::hidden::TEMPLATE;
 use crate::locks::LockedFiles;
 use crate::mounts::Mounts;
@@ -41,6 +42,7 @@ pub struct Process {
     pub channels: &'static OnceArray<ChannelSlot, CHANNELS_MAX>,
     pub table: &'static Table,
     pub locked: LockedFiles,
+    pub debt: Debt,
     pub has_threads: AtomicBool,
     /// One of several threads has begun an `exec`. The others then make no lazy file, and lock none.
     pub may_exec: AtomicBool,
@@ -122,6 +124,7 @@ impl Process {
             channels: &pages.channels,
             table: &pages.table,
             locked,
+            debt: Debt::default(),
             has_threads,
             may_exec: AtomicBool::new(false),
             lends_memory,

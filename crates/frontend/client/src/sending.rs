@@ -32,7 +32,9 @@ pub struct Sending<'a> {
 impl<'a> Sending<'a> {
     /// Begins the call.
     pub fn to(target: BorrowedFd<'a>, kind: FileType) -> Self {
-        Self { target, kind, signals: BlockedSignals::new() }
+        let signals = BlockedSignals::new();
+        crate::debts::pay();
+        Self { target, kind, signals }
     }
 
     /// Runs the handlers of the signals that have come, and returns whether there were any.

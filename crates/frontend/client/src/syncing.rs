@@ -17,6 +17,7 @@ use crate::sys::{self, NoCancellation};
 /// `syncfs`, where `kernel` makes the system call. On a mount that call would add nothing.
 /// It could only wait a second time, in a request that does not name the descriptor.
 pub fn syncfs(fd: BorrowedFd, kernel: impl FnOnce() -> Result<(), Errno>) -> Result<(), Errno> {
+    crate::debts::pay();
     crate::upgrade::upgrade(fd.as_raw_fd())?;
     if !is_on_mount(fd) {
         kernel()?;

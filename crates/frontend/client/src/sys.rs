@@ -117,6 +117,14 @@ pub fn close(fd: RawFd) {
     unsafe { unhooked(libc::SYS_close, fd, [0; 2]) };
 }
 
+/// Ends the process at once.
+pub fn exit(status: c_int) -> ! {
+    loop {
+        // SAFETY: the call takes only a number.
+        unsafe { unhooked(libc::SYS_exit_group, status, [0; 2]) };
+    }
+}
+
 pub fn is_open(fd: RawFd) -> bool {
     fd >= 0 && fcntl_getfd(borrow(fd)).is_ok()
 }
@@ -335,6 +343,7 @@ static ON_LOAD: extern "C" fn() = {
     }
     extern "C" fn on_load() {
         crate::settings::read_environment();
+        crate::debts::read_environment();
         preserving_errno(crate::locks::note_inherited_files);
         let in_child = crate::hidden::close_sockets;
         // SAFETY: the handlers make only system calls, as is allowed around a fork.

@@ -363,6 +363,7 @@ pub fn before_child() -> Result<(), Errno> {
 /// Upgrades every descriptor. This fails if the next program would get the placeholder of a file that
 /// has a `flock`, since it could neither upgrade that nor know to start no child. It also fails over a lost change.
 pub fn before_exec() -> Result<(), Errno> {
+    crate::debts::pay_for_good();
     let threaded = Process::get().filter(|process| process.has_threads.load(SeqCst));
     threaded.inspect(|process| process.may_exec.store(true, SeqCst));
     upgrade_flocks(|fd| fcntl_getfd(sys::borrow(fd)) != Ok(FdFlags::CLOEXEC))?;

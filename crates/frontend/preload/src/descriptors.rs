@@ -7,11 +7,21 @@ use emberfs_client::calls::{self, Number};
 use libc::{AT_FDCWD, FILE, mode_t};
 
 use crate::hook::{
-    at, cancellation_point, descriptor, fail, hook, is_plausible, past_placeholders, status,
+    at, cancellation_point, descriptor, fail, hook, is_plausible, past_placeholders, quiet_hook,
+    status,
 };
 use crate::locks::{lock_range, lock_through_kernel};
 
 const F_CREATED_QUERY: c_int = 1028;
+/// The commands of `fcntl` that need not pay a debt.
+const QUIET_COMMANDS: [c_int; 6] = [
+    libc::F_GETFD,
+    libc::F_SETFD,
+    libc::F_GETFL,
+    libc::F_SETFL,
+    libc::F_DUPFD,
+    libc::F_DUPFD_CLOEXEC,
+];
 /// The types of the `ioctl` requests for loop devices, and for cloning and deduplicating.
 const LOOP_REQUESTS: c_ulong = 0x4c;
 const CLONE_REQUESTS: c_ulong = 0x94;
@@ -24,6 +34,12 @@ unsafe fn open_at(
     next: impl Fn() -> c_int,
 ) -> c_int {
     cancellation_point();
+    let next = || {
+        if flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) != libc::O_RDONLY {
+            calls::pay();
+        }
+        next()
+    };
     match unsafe { at(dir, path) }.and_then(|at| calls::open(at, flags, mode)) {
         Some(Ok(fd)) => fd.into_raw_fd(),
         Some(Err(errno)) => fail(errno.0).into(),
@@ -61,13 +77,13 @@ unsafe fn open_existing(
     if flags & libc::O_CREAT == 0 { unsafe { open_at(dir, path, flags, 0, next) } } else { next() }
 }
 
-hook!(open | __open | __open64 | open64(path: *const c_char, flags: c_int, mode: mode_t) -> c_int, needs [(AT_FDCWD, path)],
+quiet_hook!(open | __open | __open64 | open64(path: *const c_char, flags: c_int, mode: mode_t) -> c_int, needs [(AT_FDCWD, path)],
     |next| open_at(AT_FDCWD, path, flags, mode, next));
-hook!(openat | openat64(dir: c_int, path: *const c_char, flags: c_int, mode: mode_t) -> c_int, needs [(dir, path)],
+quiet_hook!(openat | openat64(dir: c_int, path: *const c_char, flags: c_int, mode: mode_t) -> c_int, needs [(dir, path)],
     |next| open_at(dir, path, flags, mode, next));
-hook!(__open_2 | __open64_2(path: *const c_char, flags: c_int) -> c_int, needs [(AT_FDCWD, path)],
+quiet_hook!(__open_2 | __open64_2(path: *const c_char, flags: c_int) -> c_int, needs [(AT_FDCWD, path)],
     |next| open_existing(AT_FDCWD, path, flags, next));
-hook!(__openat_2 | __openat64_2(dir: c_int, path: *const c_char, flags: c_int) -> c_int, needs [(dir, path)],
+quiet_hook!(__openat_2 | __openat64_2(dir: c_int, path: *const c_char, flags: c_int) -> c_int, needs [(dir, path)],
     |next| open_existing(dir, path, flags, next));
 hook!(creat | creat64(path: *const c_char, mode: mode_t) -> c_int, needs [(AT_FDCWD, path)],
     |next| open_at(AT_FDCWD, path, libc::O_CREAT | libc::O_WRONLY | libc::O_TRUNC, mode, next));
@@ -106,8 +122,10 @@ hook!(fclose(stream: *mut FILE) -> c_int, |next| {
     next()
 });
 
-hook!(close | __close(fd: c_int) -> c_int, |next| unless_hidden(fd, || {
-    let (flushed, closed) = (calls::closing(fd), next());
+quiet_hook!(close | __close(fd: c_int) -> c_int, |next| unless_hidden(fd, || {
+    let flushed = calls::closing(fd);
+    calls::pay_before_close(fd);
+    let closed = next();
     flushed.map_or_else(|errno| fail(errno.0).into(), |()| closed)
 }));
 hook!(closefrom(first: c_int) -> c_int, |next| match close_range(first.max(0).cast_unsigned(), c_uint::MAX, 0) {
@@ -130,7 +148,7 @@ fn unless_hidden(fd: c_int, next: impl FnOnce() -> c_int) -> c_int {
     if calls::is_hidden(fd) { fail(libc::EBADF).into() } else { next() }
 }
 
-hook!(dup(old: c_int) -> c_int, |next| calls::duplicate(old, Number::Lowest, next));
+quiet_hook!(dup(old: c_int) -> c_int, |next| calls::duplicate(old, Number::Lowest, next));
 hook!(dup2 | __dup2(old: c_int, new: c_int) -> c_int, |next| calls::duplicate(old, Number::Exactly(new), next));
 hook!(dup3(old: c_int, new: c_int, flags: c_int) -> c_int,
     |next| if flags & !libc::O_CLOEXEC == 0 && old != new { calls::duplicate(old, Number::Exactly(new), next) } else { next() });
@@ -169,7 +187,13 @@ fn set_flags(fd: c_int, flags: c_int, next: impl FnOnce() -> c_int) -> c_int {
     )
 }
 
-hook!(fcntl | __fcntl | fcntl64(fd: c_int, command: c_int, argument: *mut libc::flock) -> c_int, |next| {
+quiet_hook!(fcntl | __fcntl | fcntl64(fd: c_int, command: c_int, argument: *mut libc::flock) -> c_int, |next| {
+    let next = || {
+        if !QUIET_COMMANDS.contains(&command) {
+            calls::pay();
+        }
+        next()
+    };
     match command {
         libc::F_GETFD | libc::F_SETFD => unless_hidden(fd, next),
         libc::F_DUPFD | libc::F_DUPFD_CLOEXEC => {
@@ -215,7 +239,7 @@ hook!(ioctl(fd: c_int, request: c_ulong, argument: usize) -> c_int, |next| {
     }
 });
 
-hook!(isatty(fd: c_int) -> c_int, |next| {
+quiet_hook!(isatty(fd: c_int) -> c_int, |next| {
     let is_hidden = calls::is_hidden(fd);
     if !is_hidden && !is_lazy(fd) {
         return next();
@@ -225,5 +249,5 @@ hook!(isatty(fd: c_int) -> c_int, |next| {
 });
 
 // The kernel keeps no pages of a lazy file, so there is nothing to advise it of.
-hook!(posix_fadvise | posix_fadvise64(fd: c_int, offset: i64, len: i64, advice: c_int) -> c_int,
+quiet_hook!(posix_fadvise | posix_fadvise64(fd: c_int, offset: i64, len: i64, advice: c_int) -> c_int,
     |next| if calls::is_hidden(fd) { libc::EBADF } else if is_lazy(fd) { 0 } else { next() });

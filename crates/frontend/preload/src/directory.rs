@@ -12,7 +12,7 @@ use std::{ptr, slice};
 use emberfs_client::{Served, calls};
 use libc::{AT_FDCWD, dirent64};
 
-use crate::hook::{Failure, buffer, count, descriptor, fail, here, hook};
+use crate::hook::{Failure, buffer, count, descriptor, fail, here, quiet_hook};
 
 type Path = *const c_char;
 
@@ -137,10 +137,10 @@ unsafe fn open_stream(path: Path) -> Served<*mut c_void> {
     }))
 }
 
-hook!(opendir(path: Path) -> *mut c_void, needs [(AT_FDCWD, path)],
+quiet_hook!(opendir(path: Path) -> *mut c_void, needs [(AT_FDCWD, path)],
     |next| open_stream(path).map_or_else(next, |stream| stream.unwrap_or_else(|errno| Failure::with(errno.0))));
 
-hook!(fdopendir(fd: c_int) -> *mut c_void, needs [fd], |next| {
+quiet_hook!(fdopendir(fd: c_int) -> *mut c_void, needs [fd], |next| {
     if fd < 0 || calls::is_lazy_directory(fd) != Some(true) {
         return next();
     }
@@ -148,15 +148,22 @@ hook!(fdopendir(fd: c_int) -> *mut c_void, needs [fd], |next| {
     Ours::create(fd)
 });
 
-hook!(closedir(dir: *mut c_void) -> c_int, |next| Ours::of(dir).map_or_else(next, |ours| ours.close()));
-hook!(dirfd(dir: *mut c_void) -> c_int, |next| Ours::of(dir).map_or_else(next, Ours::fd));
-hook!(telldir(dir: *mut c_void) -> c_long,
+quiet_hook!(closedir(dir: *mut c_void) -> c_int, |next| {
+    if let Some(ours) = Ours::of(dir) {
+        return ours.close();
+    } else if !dir.is_null() {
+        calls::pay_before_close(dirfd(dir));
+    }
+    next()
+});
+quiet_hook!(dirfd(dir: *mut c_void) -> c_int, |next| Ours::of(dir).map_or_else(next, Ours::fd));
+quiet_hook!(telldir(dir: *mut c_void) -> c_long,
     |next| Ours::of(dir).map_or_else(next, |ours| ours.cursor().position));
-hook!(seekdir(dir: *mut c_void, position: c_long) -> c_int,
+quiet_hook!(seekdir(dir: *mut c_void, position: c_long) -> c_int,
     |next| Ours::of(dir).map_or_else(next, |ours| ours.seek(position)));
-hook!(rewinddir(dir: *mut c_void) -> c_int, |next| Ours::of(dir).map_or_else(next, |ours| ours.seek(0)));
+quiet_hook!(rewinddir(dir: *mut c_void) -> c_int, |next| Ours::of(dir).map_or_else(next, |ours| ours.seek(0)));
 
-hook!(readdir | readdir64(dir: *mut c_void) -> *mut dirent64,
+quiet_hook!(readdir | readdir64(dir: *mut c_void) -> *mut dirent64,
     |next| Ours::of(dir).map_or_else(next, |ours| ours.read(&mut ours.cursor()).unwrap_or_else(Failure::with)));
 
 /// The bytes of an entry up to the end of its name.
@@ -164,7 +171,7 @@ unsafe fn used_len(entry: *const dirent64) -> usize {
     offset_of!(dirent64, d_name) + unsafe { libc::strlen((&raw const (*entry).d_name).cast()) } + 1
 }
 
-hook!(readdir_r | readdir64_r(dir: *mut c_void, into: *mut dirent64, result: *mut *mut dirent64) -> c_int, |next| {
+quiet_hook!(readdir_r | readdir64_r(dir: *mut c_void, into: *mut dirent64, result: *mut *mut dirent64) -> c_int, |next| {
     let Some(ours) = Ours::of(dir) else { return next() };
     let mut cursor = ours.cursor();
     let entry = ours.read(&mut cursor);
@@ -176,7 +183,7 @@ hook!(readdir_r | readdir64_r(dir: *mut c_void, into: *mut dirent64, result: *mu
     entry.err().unwrap_or(0)
 });
 
-hook!(getdents64(fd: c_int, into: *mut c_void, len: usize) -> isize, needs [fd],
+quiet_hook!(getdents64(fd: c_int, into: *mut c_void, len: usize) -> isize, needs [fd],
     |next| count(|| Some(calls::read_entries(descriptor(fd)?, buffer(into, len)?)?.map(|it| it.0)), next));
 
 type Filter = Option<unsafe extern "C" fn(*const dirent64) -> c_int>;
@@ -217,7 +224,7 @@ unsafe fn scan(ours: Ours, list: *mut *mut *mut c_void, filter: Filter, order: O
     kept.len().try_into().unwrap_or(c_int::MAX)
 }
 
-hook!(scandir | scandir64(path: Path, list: *mut *mut *mut c_void, filter: Filter, order: Order) -> c_int,
+quiet_hook!(scandir | scandir64(path: Path, list: *mut *mut *mut c_void, filter: Filter, order: Order) -> c_int,
 needs [(AT_FDCWD, path)], |next| match open_stream(path) {
     Some(Ok(stream)) => scan(Ours(stream.cast()), list, filter, order),
     Some(Err(errno)) => fail(errno.0).into(),

@@ -98,8 +98,9 @@ forward!(everything;
 forward!(|arguments| calls::avoid(integer(arguments[1])); posix_spawn_file_actions_adddup2);
 forward!(@ Prepare::Fallible(|_| calls::before_exec());
     execve execv execvp execvpe execl execlp execle fexecve execveat);
-// The handler for `fork` upgrades the other files.
-forward!(@ Prepare::Fallible(|_| calls::before_child()); fork __fork forkpty);
+// The handler for `fork` upgrades the other files. No trampoline would keep a signal's handler from leaving a
+// debt, which the child would know nothing of.
+pass_on!(|_| calls::before_child(); fork __fork forkpty);
 // Its caller exits with 0, where no hook runs.
 forward!(@ Prepare::Fallible(|_| calls::before_child().and_then(|()| calls::confirm_changes())); daemon);
 forward!(@ Prepare::Fallible(|_| before_spawn()); _Fork system wordexp);

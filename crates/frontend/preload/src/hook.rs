@@ -12,15 +12,26 @@ use emberfs_client::calls::{self, At};
 use emberfs_types::Errno;
 
 /// Defines C functions that have one signature and one body. In the body, `$next()` upgrades the
-/// descriptors and paths that `needs` lists, and then makes the call through the C library.
+/// descriptors and paths that `needs` lists, pays the process's debt, and then makes the call through the C library.
 ///
 /// The functions may unwind, because a thread that is cancelled inside `$next()` does.
 macro_rules! hook {
-    ($name:ident $(| $alias:ident)+ ($($parameters:tt)*) -> $result:ty, $($rest:tt)*) => {
-        hook!($name($($parameters)*) -> $result, $($rest)*);
-        hook!($($alias)|+($($parameters)*) -> $result, $($rest)*);
+    ($($definition:tt)*) => { $crate::hook::define!(true; $($definition)*); };
+}
+pub(crate) use hook;
+
+/// As [`hook`], but `$next()` pays no debt. It is for calls of which no other process can learn.
+macro_rules! quiet_hook {
+    ($($definition:tt)*) => { $crate::hook::define!(false; $($definition)*); };
+}
+pub(crate) use quiet_hook;
+
+macro_rules! define {
+    ($pays:literal; $name:ident $(| $alias:ident)+ ($($parameters:tt)*) -> $result:ty, $($rest:tt)*) => {
+        $crate::hook::define!($pays; $name($($parameters)*) -> $result, $($rest)*);
+        $crate::hook::define!($pays; $($alias)|+($($parameters)*) -> $result, $($rest)*);
     };
-    ($name:ident($($argument:ident: $kind:ty),*) -> $result:ty,
+    ($pays:literal; $name:ident($($argument:ident: $kind:ty),*) -> $result:ty,
         $(needs [$($need:expr),+],)? |$next:ident| $body:expr) => {
         #[unsafe(no_mangle)]
         unsafe extern "C-unwind" fn $name($($argument: $kind),*) -> $result {
@@ -30,6 +41,9 @@ macro_rules! hook {
             unsafe {
                 let $next = || {
                     let upgraded = Ok(())$($(.and_then(|()| $crate::hook::Need::upgrade($need)))+)?;
+                    if $pays {
+                        emberfs_client::calls::pay();
+                    }
                     let function = std::mem::transmute::<*mut std::ffi::c_void, Option<Function>>(NEXT.get());
                     match upgraded.and(function.ok_or(emberfs_types::Errno::ENOSYS)) {
                         Ok(function) if $($($crate::hook::Need::is_path(&$need) ||)+)? false => {
@@ -46,7 +60,7 @@ macro_rules! hook {
         }
     };
 }
-pub(crate) use hook;
+pub(crate) use define;
 
 /// Defines C functions of up to six integer arguments, which `$prepare` is given before they go on to
 /// the C library. They fail if it does.

@@ -10,7 +10,8 @@ use libc::{iovec, off_t};
 use rustix::mm::{MapFlags, ProtFlags};
 
 use crate::hook::{
-    Written, buffer, cancellation_point, count, descriptor, fail, hook, is_plausible, status,
+    Written, buffer, cancellation_point, count, descriptor, fail, hook, is_plausible, quiet_hook,
+    status,
 };
 
 /// The offset of `read` and `write`: wherever the descriptor is.
@@ -105,19 +106,19 @@ fn optional(offset: off_t) -> Option<off_t> {
     (offset != -1).then_some(offset)
 }
 
-hook!(read | __read(fd: c_int, into: *mut c_void, len: usize) -> isize, needs [fd],
+quiet_hook!(read | __read(fd: c_int, into: *mut c_void, len: usize) -> isize, needs [fd],
     |next| count(|| read_into(fd, into, len, HERE), next));
-hook!(__read_chk(fd: c_int, into: *mut c_void, len: usize, room: usize) -> isize, needs [fd],
+quiet_hook!(__read_chk(fd: c_int, into: *mut c_void, len: usize, room: usize) -> isize, needs [fd],
     |next| count(|| (len <= room).then(|| read_into(fd, into, len, HERE))?, next));
-hook!(pread | pread64 | __pread64(fd: c_int, into: *mut c_void, len: usize, offset: off_t) -> isize, needs [fd],
+quiet_hook!(pread | pread64 | __pread64(fd: c_int, into: *mut c_void, len: usize, offset: off_t) -> isize, needs [fd],
     |next| count(|| read_into(fd, into, len, Some(offset)), next));
-hook!(__pread_chk | __pread64_chk(fd: c_int, into: *mut c_void, len: usize, offset: off_t, room: usize) -> isize, needs [fd],
+quiet_hook!(__pread_chk | __pread64_chk(fd: c_int, into: *mut c_void, len: usize, offset: off_t, room: usize) -> isize, needs [fd],
     |next| count(|| (len <= room).then(|| read_into(fd, into, len, Some(offset)))?, next));
-hook!(readv(fd: c_int, vector: *const iovec, len: c_int) -> isize, needs [fd],
+quiet_hook!(readv(fd: c_int, vector: *const iovec, len: c_int) -> isize, needs [fd],
     |next| count(|| read_pieces(fd, vector, len, HERE), next));
-hook!(preadv | preadv64(fd: c_int, vector: *const iovec, len: c_int, offset: off_t) -> isize, needs [fd],
+quiet_hook!(preadv | preadv64(fd: c_int, vector: *const iovec, len: c_int, offset: off_t) -> isize, needs [fd],
     |next| count(|| read_pieces(fd, vector, len, Some(offset)), next));
-hook!(preadv2 | preadv64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize, needs [fd],
+quiet_hook!(preadv2 | preadv64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize, needs [fd],
     |next| count(|| (flags == 0).then(|| read_pieces(fd, vector, len, optional(offset)))?, next));
 
 hook!(write | __write(fd: c_int, from: *const c_void, len: usize) -> isize, needs [Written(fd)],
@@ -145,7 +146,7 @@ hook!(sync() -> c_int, |next| {
 hook!(ftruncate | ftruncate64(fd: c_int, size: off_t) -> c_int, needs [Written(fd)],
     |next| status(|| calls::truncate(descriptor(fd)?, size.try_into().ok()?), next));
 
-hook!(lseek | __lseek | lseek64(fd: c_int, offset: off_t, whence: c_int) -> off_t, needs [fd], |next| {
+quiet_hook!(lseek | __lseek | lseek64(fd: c_int, offset: off_t, whence: c_int) -> off_t, needs [fd], |next| {
     match descriptor(fd).and_then(|fd| calls::seek(fd, offset, whence)) {
         Some(moved) => moved.map_or_else(|errno| fail(errno.0).into(), u64::cast_signed),
         None => next(),

@@ -4,6 +4,7 @@
 //! Each hook first offers its call to [`emberfs_client::calls`]. If the client library declines,
 //! the hook upgrades the call's descriptors, and calls the C library's function. `forwarded.rs`
 //! lists the functions that always go to the kernel, but must not be given a placeholder (R15).
+//! A call that goes on to the C library first pays the process's debt, unless its hook is a quiet one.
 //!
 //! Every hook has the same safety requirements as the C function that it replaces. Variadic
 //! functions are declared with fixed arguments, which have the same calling convention on the
@@ -21,6 +22,7 @@ mod forwarded;
 mod inotify;
 mod io;
 mod locks;
+mod outputs;
 mod paths;
 mod polling;
 mod process;

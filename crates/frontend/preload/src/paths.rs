@@ -5,7 +5,7 @@ use std::ffi::{c_char, c_int, c_uint};
 use emberfs_client::{Served, calls};
 use libc::{AT_EACCESS, AT_FDCWD, AT_SYMLINK_FOLLOW, AT_SYMLINK_NOFOLLOW, mode_t};
 
-use crate::hook::{Followed, at, buffer, count, here, hook, status, string};
+use crate::hook::{Followed, at, buffer, count, here, hook, quiet_hook, status, string};
 
 type Path = *const c_char;
 
@@ -15,11 +15,11 @@ unsafe fn access_at(dir: c_int, path: Path, mask: c_int, flags: c_int) -> Served
     calls::access(at, mask, flags & AT_SYMLINK_NOFOLLOW == 0, flags & AT_EACCESS != 0)
 }
 
-hook!(access(path: Path, mask: c_int) -> c_int, needs [Followed::here(path)],
+quiet_hook!(access(path: Path, mask: c_int) -> c_int, needs [Followed::here(path)],
     |next| status(|| calls::access(here(path)?, mask, true, false), next));
-hook!(euidaccess | eaccess(path: Path, mask: c_int) -> c_int, needs [Followed::here(path)],
+quiet_hook!(euidaccess | eaccess(path: Path, mask: c_int) -> c_int, needs [Followed::here(path)],
     |next| status(|| calls::access(here(path)?, mask, true, true), next));
-hook!(faccessat(dir: c_int, path: Path, mask: c_int, flags: c_int) -> c_int, needs [Followed(dir, path, flags)],
+quiet_hook!(faccessat(dir: c_int, path: Path, mask: c_int, flags: c_int) -> c_int, needs [Followed(dir, path, flags)],
     |next| status(|| access_at(dir, path, mask, flags), next));
 
 /// The kernel takes the size as an `int`.
@@ -28,9 +28,9 @@ unsafe fn readlink_at(dir: c_int, path: Path, into: *mut c_char, len: usize) -> 
     unsafe { calls::readlink(at(dir, path)?, buffer(into.cast(), len)?) }
 }
 
-hook!(readlink(path: Path, into: *mut c_char, len: usize) -> isize, needs [(AT_FDCWD, path)],
+quiet_hook!(readlink(path: Path, into: *mut c_char, len: usize) -> isize, needs [(AT_FDCWD, path)],
     |next| count(|| readlink_at(AT_FDCWD, path, into, len), next));
-hook!(readlinkat(dir: c_int, path: Path, into: *mut c_char, len: usize) -> isize, needs [(dir, path)],
+quiet_hook!(readlinkat(dir: c_int, path: Path, into: *mut c_char, len: usize) -> isize, needs [(dir, path)],
     |next| count(|| readlink_at(dir, path, into, len), next));
 
 hook!(mkdir(path: Path, mode: mode_t) -> c_int, needs [(AT_FDCWD, path)], |next| status(|| calls::mkdir(here(path)?, mode), next));
@@ -42,9 +42,9 @@ hook!(symlink(target: Path, path: Path) -> c_int, needs [(AT_FDCWD, path)],
 hook!(symlinkat(target: Path, dir: c_int, path: Path) -> c_int, needs [(dir, path)],
     |next| status(|| calls::symlink(string(target)?, at(dir, path)?), next));
 
-hook!(__readlink_chk(path: Path, into: *mut c_char, len: usize, room: usize) -> isize, needs [(AT_FDCWD, path)],
+quiet_hook!(__readlink_chk(path: Path, into: *mut c_char, len: usize, room: usize) -> isize, needs [(AT_FDCWD, path)],
     |next| count(|| (len <= room).then(|| readlink_at(AT_FDCWD, path, into, len))?, next));
-hook!(__readlinkat_chk(dir: c_int, path: Path, into: *mut c_char, len: usize, room: usize) -> isize,
+quiet_hook!(__readlinkat_chk(dir: c_int, path: Path, into: *mut c_char, len: usize, room: usize) -> isize,
     needs [(dir, path)], |next| count(|| (len <= room).then(|| readlink_at(dir, path, into, len))?, next));
 
 hook!(unlink(path: Path) -> c_int, needs [(AT_FDCWD, path)],

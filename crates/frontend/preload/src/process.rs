@@ -5,7 +5,7 @@ use std::ffi::{c_int, c_uint, c_void};
 use emberfs_client::calls;
 use libc::mode_t;
 
-use crate::hook::hook;
+use crate::hook::{hook, quiet_hook};
 use crate::trampoline::forward;
 
 #[used]
@@ -51,7 +51,7 @@ hook!(setfsuid | setfsgid(id: c_uint) -> c_int, |next| {
     next()
 });
 
-hook!(umask(mask: mode_t) -> c_int, |next| {
+quiet_hook!(umask(mask: mode_t) -> c_int, |next| {
     let old = next();
     calls::umask_changed(mask);
     old

@@ -8,7 +8,7 @@ use emberfs_types::{FileId, Inode, Timestamp};
 use libc::{AT_EMPTY_PATH, AT_FDCWD, AT_NO_AUTOMOUNT, AT_SYMLINK_NOFOLLOW};
 
 use crate::hook::{
-    Followed, at, descriptor, hook, is_plausible, past_placeholders, status, string,
+    Followed, at, descriptor, is_plausible, past_placeholders, quiet_hook, status, string,
 };
 
 type Path = *const c_char;
@@ -94,15 +94,15 @@ unsafe fn through_kernel(
     })
 }
 
-hook!(stat | stat64(path: Path, out: Out) -> c_int, needs [(AT_FDCWD, path)],
+quiet_hook!(stat | stat64(path: Path, out: Out) -> c_int, needs [(AT_FDCWD, path)],
     |next| status(|| stat_at(AT_FDCWD, path, out, 0), || through_kernel(path, 0, next, || (*out).st_mode)));
-hook!(lstat | lstat64(path: Path, out: Out) -> c_int, needs [(AT_FDCWD, path)],
+quiet_hook!(lstat | lstat64(path: Path, out: Out) -> c_int, needs [(AT_FDCWD, path)],
     |next| status(|| stat_at(AT_FDCWD, path, out, AT_SYMLINK_NOFOLLOW), next));
-hook!(fstat | fstat64(fd: c_int, out: Out) -> c_int, needs [fd],
+quiet_hook!(fstat | fstat64(fd: c_int, out: Out) -> c_int, needs [fd],
     |next| status(|| stat_at(fd, ITSELF, out, AT_EMPTY_PATH), next));
-hook!(fstatat | fstatat64(dir: c_int, path: Path, out: Out, flags: c_int) -> c_int, needs [(dir, path)],
+quiet_hook!(fstatat | fstatat64(dir: c_int, path: Path, out: Out, flags: c_int) -> c_int, needs [(dir, path)],
     |next| status(|| stat_at(dir, path, out, flags), || through_kernel(path, flags, next, || (*out).st_mode)));
-hook!(statx(dir: c_int, path: Path, flags: c_int, mask: c_uint, out: *mut libc::statx) -> c_int, needs [(dir, path)],
+quiet_hook!(statx(dir: c_int, path: Path, flags: c_int, mask: c_uint, out: *mut libc::statx) -> c_int, needs [(dir, path)],
     |next| status(|| statx_at(dir, path, flags, mask, out), || through_kernel(path, flags, next, || (*out).stx_mode.into())));
 
 // The C library guesses this limit from the type of the file system, and for FUSE it guesses 127.
@@ -114,8 +114,8 @@ fn limit(name: c_int, found: c_long, device: impl FnOnce(Out) -> c_int) -> c_lon
     if is_ours { Inode::LINK_MAX.into() } else { found }
 }
 
-hook!(pathconf(path: Path, name: c_int) -> c_long, needs [Followed::here(path)], |next| limit(name, next(), |out| stat(path, out)));
-hook!(fpathconf(fd: c_int, name: c_int) -> c_long, needs [fd], |next| limit(name, next(), |out| fstat(fd, out)));
+quiet_hook!(pathconf(path: Path, name: c_int) -> c_long, needs [Followed::here(path)], |next| limit(name, next(), |out| stat(path, out)));
+quiet_hook!(fpathconf(fd: c_int, name: c_int) -> c_long, needs [fd], |next| limit(name, next(), |out| fstat(fd, out)));
 
 // Programs that were built before glibc 2.33 call these. Later versions hide them from `dlsym`.
 

@@ -121,10 +121,11 @@ unsafe extern "C-unwind" fn whole_system_call(
     })
 }
 
-/// The C library's own `syscall()`.
+/// The C library's own `syscall()`, after the process has paid its debt.
 pub unsafe fn unhooked(number: usize, arguments: Arguments) -> isize {
     type Function = unsafe extern "C-unwind" fn(usize, ...) -> isize;
     let [first, second, third, fourth, fifth, sixth] = arguments;
+    calls::pay();
     match unsafe { std::mem::transmute::<*mut c_void, Option<Function>>(SYSCALL.get()) } {
         Some(next) => unsafe { next(number, first, second, third, fourth, fifth, sixth) },
         None => Failure::with(libc::ENOSYS),
@@ -159,12 +160,24 @@ extern "C" fn sync_by_number(number: usize, fd: usize) -> isize {
     })
 }
 
+/// Dovecot 2.4 makes this call in each delivery.
+unsafe extern "C-unwind" fn access_by_number(
+    _: usize,
+    dir: libc::c_int,
+    path: *const libc::c_char,
+    mask: libc::c_int,
+    flags: libc::c_int,
+) -> libc::c_long {
+    unsafe { libc::faccessat(dir, path, mask, flags) }.into()
+}
+
 /// The mount refuses transfers, so the library makes them even for `syscall()`.
 fn system_call_or_transfer(arguments: &Arguments) -> Result<Option<*const c_void>, Errno> {
     match arguments[0].cast_signed() as libc::c_long {
         libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => {
             Ok(Some(crate::transfer::by_number as *const c_void))
         }
+        libc::SYS_faccessat2 => Ok(Some(access_by_number as *const c_void)),
         libc::SYS_close => Ok(Some(close_by_number as *const c_void)),
         libc::SYS_sync | libc::SYS_syncfs => Ok(Some(sync_by_number as *const c_void)),
         libc::SYS_close_range => Ok(Some(close_range_by_number as *const c_void)),

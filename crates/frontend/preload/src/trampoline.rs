@@ -26,7 +26,7 @@ pub enum Prepare {
     Replaceable(unsafe fn(&Arguments) -> Result<Option<*const c_void>, Errno>),
 }
 
-/// Defines C functions that call `$prepare` with their arguments, and go on in the C library.
+/// Defines C functions that call `$prepare` with their arguments, pay the process's debt, and go on in the C library.
 macro_rules! forward {
     (@ $prepare:expr; $($name:ident)+) => {$(
         const _: () = {
@@ -69,7 +69,11 @@ unsafe extern "C" fn prepare(forward: &Forward, arguments: &Arguments) -> *const
         Prepare::Fallible(prepare) => unsafe { prepare(arguments) }.map(|()| None),
         Prepare::Replaceable(prepare) => unsafe { prepare(arguments) },
     };
-    match prepared.map(|ours| ours.unwrap_or_else(|| forward.next.get())) {
+    let theirs = || {
+        emberfs_client::calls::pay();
+        forward.next.get().cast_const()
+    };
+    match prepared.map(|ours| ours.unwrap_or_else(theirs)) {
         Ok(next) if !next.is_null() => return next,
         Ok(_) => fail(libc::ENOSYS),
         Err(errno) => fail(errno.0),

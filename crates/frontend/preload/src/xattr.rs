@@ -7,7 +7,7 @@ use emberfs_client::{Served, calls};
 use emberfs_types::{Errno, Kind};
 use libc::{AT_FDCWD, EOPNOTSUPP};
 
-use crate::hook::{Followed, count, here, hook, string};
+use crate::hook::{Followed, count, here, quiet_hook, string};
 
 type Text = *const c_char;
 
@@ -38,11 +38,11 @@ unsafe fn refuse_named(path: Text, name: Text, follow: bool) -> Served<usize> {
     unsafe { refuse(path, follow, errno) }
 }
 
-hook!(getxattr(path: Text, name: Text, value: *mut c_void, len: usize) -> isize,
+quiet_hook!(getxattr(path: Text, name: Text, value: *mut c_void, len: usize) -> isize,
     needs [Followed::here(path)], |next| count(|| refuse_named(path, name, true), next));
-hook!(lgetxattr(path: Text, name: Text, value: *mut c_void, len: usize) -> isize,
+quiet_hook!(lgetxattr(path: Text, name: Text, value: *mut c_void, len: usize) -> isize,
     needs [(AT_FDCWD, path)], |next| count(|| refuse_named(path, name, false), next));
-hook!(listxattr(path: Text, names: *mut c_char, len: usize) -> isize,
+quiet_hook!(listxattr(path: Text, names: *mut c_char, len: usize) -> isize,
     needs [Followed::here(path)], |next| count(|| list(path, true), next));
-hook!(llistxattr(path: Text, names: *mut c_char, len: usize) -> isize,
+quiet_hook!(llistxattr(path: Text, names: *mut c_char, len: usize) -> isize,
     needs [(AT_FDCWD, path)], |next| count(|| list(path, false), next));

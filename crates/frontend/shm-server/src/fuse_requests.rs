@@ -8,16 +8,16 @@
 //! because the kernel accepts the size in a reply to a create even if it knows a newer one.
 
 use emberfs_host::Origin;
-use emberfs_shm::{LockProbe, OpenId, Probe};
+use emberfs_shm::{LockProbe, OpenId, PAYMENT, Probe};
 use emberfs_types::{
     Answer, Call, CallId, Caller, Cookie, Errno, FileId, Handle, Inode, InodeId, Kind, Lock,
     LockMode, LockOwner, Op, ProcessId, R_OK, Recipient, Reply, ShardId, Timestamp, VolumeId, W_OK,
 };
 use rustc_hash::FxHashMap;
 
-use crate::Server;
 use crate::channel::{Channel, ChannelId};
 use crate::open_files::{OpenFile, State};
+use crate::{Output, Server};
 
 /// Set in the inode of a lock owner probe, whose other bits are its channel. Without it the inode is
 /// a pseudo directory: one for each pid, since the kernel locks a directory while it creates a file.
@@ -34,7 +34,7 @@ pub enum Intercepted {
     Answered(Answer),
     /// It goes on to the engine, changed. The descriptor that it opens is to have this handle.
     Upgrade(Handle),
-    /// It waits for calls that the server has made, and then comes as [`crate::Output::Close`].
+    /// It waits for calls that the server has made, and then comes as [`Output::Close`] or its like.
     Held,
 }
 
@@ -318,6 +318,13 @@ impl Server {
                     channel.log.receiver.note_exit_guard();
                 }
                 self.hold_close(id, call.caller.process, origin, *lock);
+                return Intercepted::Held;
+            }
+            // A debtor has one thread, and so no call under way.
+            &Op::Lock { lock: Lock { mode: LockMode::Unlocked, start, end, .. }, .. }
+                if (start, end) == PAYMENT =>
+            {
+                self.outputs.push(Output::Payment(id, call.caller.process));
                 return Intercepted::Held;
             }
             _ => Err(Errno::EPERM),

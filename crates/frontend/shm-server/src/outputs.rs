@@ -32,6 +32,8 @@ pub enum Output {
     /// The same for the library's check of an exit or an `exec`, whose answer goes to the mount.
     #[expect(missing_docs, reason = "the fields are those of the engine's `Close`")]
     CheckExit { id: CallId, process: ProcessId, began: Instant },
+    /// The same for the payment of a process's debt, which begins now.
+    Payment(CallId, ProcessId),
     /// Raise the kernel's size of a file to the end of an append, and then call
     /// [`crate::Server::handle_raised`].
     RaiseSize(CallId, FileId, u64),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use emberfs_cache::{Identity, Source};
 use emberfs_host::Handles;
-use emberfs_shm::{Attributes, Hints, Outcome, PathCall, Slot, Start};
+use emberfs_shm::{Attributes, Hints, Outcome, PathCall, Slot, Start, Terms};
 use emberfs_types::{Answer, CallId, Errno, FileId, Kind, LockOwner, Op, SetAttr, VolumeId, W_OK};
 use emberfs_walk::{Conclusion, PathOp, Place, Progress, Rights, Shortcut, Walk};
 
@@ -51,6 +51,7 @@ pub struct Job {
     pub will_list: bool,
     /// The flags, if the call is an open.
     pub open_flags: i32,
+    pub terms: Terms,
 }
 
 impl Server {
@@ -129,6 +130,8 @@ impl Server {
         let Credentials { mut caller, is_real, umask, point, .. } = credentials;
         let dentries = std::mem::take(&mut channel.dentries);
         caller.task = emberfs_types::Task::Walk(self.now.0 as u32);
+        let terms = channel.log.receiver.terms();
+        caller.defers = terms.defers;
         let rights = Rights { caller, is_real, umask, point };
         let will_list = matches!(call, PathCall::Open { flags, .. } if flags & OPENDIR == OPENDIR);
         Ok(Job {
@@ -136,6 +139,7 @@ impl Server {
             identity,
             will_list,
             open_flags: if let PathCall::Open { flags, .. } = call { flags } else { 0 },
+            terms,
         })
     }
 
@@ -173,6 +177,12 @@ impl Server {
             Progress::Ask(call) if self.channel(id).declines(slot, &call.op) => {
                 Conclusion::Declined
             }
+            // The process pays its debt, and asks again.
+            Progress::Ask(call)
+                if call.op.mutates() && job.terms.owed.is_some_and(|it| it != call.file.volume) =>
+            {
+                Conclusion::Declined
+            }
             Progress::Ask(call) if call.op.mutates() && self.channel(id).is_abandoned(slot) => {
                 Conclusion::Failed(Errno::EIO)
             }
@@ -197,7 +207,13 @@ impl Server {
                 Outcome::Declined
             }
             Conclusion::Failed(errno) => Outcome::Failed(errno),
-            Conclusion::Done => Outcome::Done,
+            Conclusion::Done => match job.walk.steps().last() {
+                Some((dir, Op::Link { .. } | Op::Rename { .. })) if job.terms.defers => {
+                    self.channel(id).log.receiver.note_debt();
+                    Outcome::Deferred(dir.volume)
+                }
+                _ => Outcome::Done,
+            },
             Conclusion::Found(file, inode) => Outcome::Found(file, inode),
             Conclusion::Data(data) => return self.reply_with_data(id, slot, data),
             Conclusion::Opened { inode, access, created } => {

@@ -4,6 +4,7 @@
 //! node, so a process whose changes were all committed still ends normally while its node is down.
 //!
 //! The word is set before a change returns, and cleared once the engine has nothing left of the process's.
+//! A second word does the same for the process's deferred calls, but no error ever clears that.
 
 use emberfs_types::{Answer, CallId, ProcessId};
 use rustc_hash::FxHashMap;
@@ -56,10 +57,12 @@ impl Server {
     }
 
     /// Clears the words of all processes but the `writers` of uncommitted changes, and those that `have_lost` one.
+    /// Those that `are_fenced` keep their debts.
     pub fn confirm(
         &mut self,
         writers: impl Iterator<Item = ProcessId>,
         have_lost: impl Fn(ProcessId) -> bool,
+        are_fenced: impl Fn(ProcessId) -> bool,
     ) {
         let Unconfirmed { processes, has_news, .. } = &mut self.unconfirmed;
         *has_news = false;
@@ -73,7 +76,8 @@ impl Server {
         }
         processes.retain(|process, is_writer| {
             let own = self.by_process.get(process).into_iter().flatten();
-            let busy = own.filter(|id| !self.channels[id].log.receiver.confirm());
+            let busy =
+                own.filter(|id| !self.channels[id].log.receiver.confirm(|| are_fenced(*process)));
             // A loser keeps its word, and is looked at again after its next change.
             std::mem::take(is_writer) || (!have_lost(*process) && busy.count() > 0)
         });

@@ -11,6 +11,8 @@
 //!       80 │ appended        where a logged append ends │
 //!      128 │ counters        the process's own counts   │
 //!      192 │ unconfirmed     its exit must be checked   │
+//!      200 │ debts           it has deferred a call     │
+//!      208 │ terms           for its changes by path    │
 //!      256 │ 8 × slot: a state and an outcome         │
 //!     2304 │ 8 × doubt       only in an intent file     │
 //!     4096 ├────────────────────────────────────────────┤
@@ -46,6 +48,10 @@ const COUNTERS_START: usize = 128;
 /// Zero unless a change that has returned to the process may be lost, without the process having had an error since.
 /// Both ends add to it. The node clears it upon the commit, and the library upon an error.
 pub const UNCONFIRMED: usize = 192;
+/// Zero unless a deferred call may be lost. Both ends add to it, and only the node clears it. Since version 5.
+pub const DEBTS: usize = 200;
+/// The process's [`Terms`](crate::Terms). Since version 5.
+pub const TERMS: usize = 208;
 
 /// What became of a log's last logged append.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -255,6 +261,7 @@ fn golden() {
         inode: emberfs_types::InodeId(4),
     };
     let lock_probe = crate::LockProbe { channel: 5, number: 6 };
+    let terms = crate::Terms { defers: true, owed: Some(file.volume) };
     emberfs_golden::Golden::new("process-log")
         .postcard::<crate::Request>("request")
         .postcard::<crate::Outcome>("outcome")
@@ -274,6 +281,7 @@ fn golden() {
         .text("sync time", &SYNC_TIME.to_string())
         .text("guarded", &GUARDED.to_string())
         .text("appended", &format!("{:?}", (APPENDED, Appended::Lost.encode())))
+        .text("debts", &format!("{:?}", (DEBTS, TERMS, terms.encode(), crate::PAYMENT)))
         .text("socket", crate::SOCKET)
         .check();
 }

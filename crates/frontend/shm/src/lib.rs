@@ -15,6 +15,7 @@
 //!   handler.
 
 mod control_page;
+mod debts;
 mod doorbell;
 mod exec_cookie;
 pub mod fd_passing;
@@ -32,6 +33,7 @@ mod sender;
 mod truncation;
 
 pub use control_page::{ControlPage, ControlView};
+pub use debts::{PAYMENT, Terms};
 pub use doorbell::{Bell, Doorbell, Ringer};
 pub use exec_cookie::ExecCookie;
 pub use handshake::{ChannelFiles, Handshake, SOCKET, TURNS_SUFFIX};

@@ -1,6 +1,6 @@
 //! The requests that a process puts in its log, and the node's replies.
 
-use emberfs_types::{Epoch, Errno, FileId, Inode, LockMode, R_OK, SetTime, W_OK};
+use emberfs_types::{Epoch, Errno, FileId, Inode, LockMode, R_OK, SetTime, VolumeId, W_OK};
 use serde::{Deserialize, Serialize};
 
 use crate::Slot;
@@ -54,6 +54,8 @@ pub enum Request {
     /// As [`Self::Logged`], at the end of the file. The node leaves an [`Appended`](crate::Appended) in
     /// the log. Since version 3.
     LoggedAppend { file: FileId, open: OpenId, epoch: Epoch, token: WriteToken },
+    /// Waits for what the process has deferred, and fails if that may be lost. Since version 5.
+    Pay,
 }
 
 /// What the calling thread reports about itself. None of it can give the caller any permission.
@@ -124,6 +126,19 @@ impl FileCall {
             | Self::Lock { mode: LockMode::Exclusive, .. } => W_OK,
             _ => 0,
         }
+    }
+
+    /// Whether the call leaves no trace that another process could find, and promises nothing.
+    pub const fn only_looks(self) -> bool {
+        matches!(
+            self,
+            Self::Read { .. }
+                | Self::ReadMore
+                | Self::List { .. }
+                | Self::Locate { .. }
+                | Self::Stat
+                | Self::TestLock { .. }
+        )
     }
 
     /// Whether the call may wait for another process's lock.
@@ -215,7 +230,7 @@ impl Request {
     pub const fn mutates(&self) -> bool {
         match *self {
             Self::Logged { .. } | Self::LoggedAppend { .. } => true,
-            Self::Close { .. } | Self::Cancel { .. } => false,
+            Self::Close { .. } | Self::Cancel { .. } | Self::Pay => false,
             Self::File { call, .. } => matches!(
                 call,
                 FileCall::Write { .. } | FileCall::Truncate { .. } | FileCall::Allocate { .. }
@@ -264,4 +279,6 @@ pub enum Outcome {
     Opened { file: FileId, inode: Inode, open: OpenId, created: bool, token: Option<WriteToken> },
     /// This lock stands in the way.
     Conflict { mode: LockMode, start: u64, end: u64, pid: u32 },
+    /// The call succeeded, and has left a debt in this volume. It comes only on a process's [`crate::Terms`].
+    Deferred(VolumeId),
 }

@@ -11,12 +11,12 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex::{self, Timespec};
 
 use crate::layout::{
-    self, APPENDED, ATTACHED, Appended, Counter, FREED, GENERATION, GUARDED, Generation, Header,
-    LOG_BYTES, OUTCOME_MAX, READ_MAX, REQUEST_MAX, RING_BYTES, RING_START, SLOTS, SYNC_TIME, Slot,
-    TAIL, TAKEN, Tail, UNCONFIRMED, WRITE_MAX,
+    self, APPENDED, ATTACHED, Appended, Counter, DEBTS, FREED, GENERATION, GUARDED, Generation,
+    Header, LOG_BYTES, OUTCOME_MAX, READ_MAX, REQUEST_MAX, RING_BYTES, RING_START, SLOTS,
+    SYNC_TIME, Slot, TAIL, TAKEN, TERMS, Tail, UNCONFIRMED, WRITE_MAX,
 };
 use crate::memory::Memory;
-use crate::{ControlView, Outcome, Request, liveness};
+use crate::{ControlView, Outcome, Request, Terms, liveness};
 
 /// Logged writes must leave space for one waiting write. A process that outruns the node then
 /// waits, which provides backpressure.
@@ -131,6 +131,21 @@ impl Sender {
     /// Whether it has a change that is neither known to be committed, nor followed by such an error.
     pub fn has_unconfirmed(&self) -> bool {
         self.memory.u64(UNCONFIRMED).load(SeqCst) != 0
+    }
+
+    /// Notes that a close has been deferred.
+    pub fn note_debt(&self) {
+        self.memory.u64(DEBTS).fetch_add(1, SeqCst);
+    }
+
+    /// Whether the node has yet to say that all deferred calls are committed.
+    pub fn has_debt(&self) -> bool {
+        self.memory.u64(DEBTS).load(SeqCst) != 0
+    }
+
+    /// Sets the terms of the process's next changes by path.
+    pub fn set_terms(&self, terms: Terms) {
+        self.memory.u64(TERMS).store(terms.encode(), Relaxed);
     }
 
     /// Tells the node how long an fsync took.

@@ -44,6 +44,21 @@ fn upgrade(file: &File) {
     assert!(!is_lazy(file));
 }
 
+#[test]
+fn a_check_of_access_by_its_number_leaves_descriptors_lazy() {
+    check(|dir, _| {
+        let file = create(&dir.join("index"));
+        let access = |name: &str| {
+            let path = CString::new(dir.join(name).as_os_str().as_bytes()).unwrap();
+            let (number, dir) = (libc::SYS_faccessat2, libc::AT_FDCWD);
+            unsafe { libc::syscall(number, dir, path.as_ptr(), libc::W_OK, libc::AT_EACCESS) }
+        };
+        assert_eq!((access("index"), access("absent")), (0, -1));
+        assert_eq!(io::Error::last_os_error().kind(), io::ErrorKind::NotFound);
+        assert!(is_lazy(&file));
+    });
+}
+
 fn lockf(file: &File, command: i32) -> io::Result<()> {
     let result = unsafe { libc::lockf(file.as_raw_fd(), command, 0) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }

@@ -158,6 +158,7 @@ impl Primary {
         if !is_sure {
             let ticket = env.replicator.take_ticket(self.volume);
             if !(is_plain && matches!(request.op, Op::Write(_) | Op::Sync)) {
+                env.shared.counters.confirmation_waits += 1;
                 return self.unconfirmed.jobs.push_back((ticket, job));
             } else if !is_planted(Bug::ReplyUnconfirmed) {
                 let call = (job.session, request.request_id);

@@ -145,6 +145,7 @@ impl Shard {
                     | Output::Exiting(_)
                     | Output::Close { .. }
                     | Output::CheckExit { .. }
+                    | Output::Payment(..)
             );
             match output {
                 Output::Loss(loss) => fence(loss, &mut self.engine),
@@ -171,6 +172,11 @@ impl Shard {
                         self.answer(id, answer);
                     }
                 }
+                Output::Payment(id, process) => {
+                    if let Some(answer) = self.engine.handle_payment(id, process) {
+                        self.answer(id, answer);
+                    }
+                }
                 Output::RaiseSize(id, file, size) => {
                     self.tend_at = self.now;
                     let mut session = self.common.mount.session();
@@ -192,7 +198,11 @@ impl Shard {
     /// Tells processes that their changes are committed, for the sake of their exits.
     pub(super) fn confirm_changes(&mut self) {
         let engine = &self.engine;
-        self.library.confirm(engine.uncommitted_writers(), |it| engine.has_unreported_loss(it));
+        self.library.confirm(
+            engine.uncommitted_writers(),
+            |it| engine.has_unreported_loss(it),
+            |it| engine.is_fenced(it),
+        );
     }
 
     pub(super) fn admit(&mut self, id: CallId, call: Call) {

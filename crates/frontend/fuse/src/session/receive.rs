@@ -216,14 +216,13 @@ fn admit(
         (process, _) => process?,
     };
     let caller = Caller {
-        began: None,
         process,
         uid: header.uid,
         gid: header.gid,
         groups: None,
         recipient: Recipient::Kernel(tid),
         task: emberfs_types::Task::Thread(tid),
-        premise: None,
+        ..Caller::default()
     };
     let lock_owner = callers_lock_owner(header.opcode, Arguments(args.0));
     let call = match decoded {
