@@ -1,7 +1,7 @@
 //! `emberfs bench`: loads that run on any file system, and the floor that their results are
 //! compared with.
 //!
-//! Only `faults` and `dovecot` depend on emberfs. The load comes from real processes that make
+//! Only `faults`, `dovecot` and `operations` depend on emberfs. The load comes from real processes that make
 //! ordinary libc calls, so `LD_PRELOAD` applies to them. Every byte that was confirmed to them is
 //! read back and checked.
 
@@ -17,6 +17,7 @@ mod load;
 mod mail;
 mod mailboxes;
 mod message;
+mod operations;
 mod server;
 mod summary;
 mod sys;
@@ -48,6 +49,9 @@ pub enum Command {
     Hot(hot::Options),
     /// Compare Dovecot's deliveries on a temporary cluster and on the local disk
     Dovecot(dovecot::Comparison),
+    /// Time everyday operations of Dovecot and of tools on a temporary cluster, and count their
+    /// commits and round trips
+    Operations(operations::Options),
     /// Fail primaries and replicas of a temporary cluster under load, and measure the effect on
     /// mail
     Takeover(faults::takeover::Options),
@@ -73,6 +77,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Floor(options) => floor::run(&options),
         Command::Hot(options) => hot::run(&options),
         Command::Dovecot(options) => dovecot::compare(&options),
+        Command::Operations(options) => operations::run(&options),
         Command::Maildir(options) => options.run(Load::Maildir),
         Command::Aged(options) => options.run(Load::Aged),
         Command::Lmtp(options) => options.run(Load::Lmtp),

@@ -1,0 +1,79 @@
+//! No everyday operation waits for more commits or round trips than its budget.
+//!
+//! The counts are the same on any machine. Each budget is a little above today's count, since a lease can expire
+//! in the middle of an operation. A change that needs more must say in the journal what it buys.
+
+use std::process::Command;
+
+use emberfs_system::EMBERFS;
+use serde_json::Value;
+
+/// The budgets of commits and of round trips for an operation on 20 items, in each of some places.
+type Row<const PLACES: usize> = (&'static str, [(u64, u64); PLACES]);
+
+fn check<const PLACES: usize>(options: &[&str], places: [&str; PLACES], budgets: &[Row<PLACES>]) {
+    let output = Command::new(*EMBERFS)
+        .args(["bench", "operations", "--count=20", "--rounds=1", "--flush-ms=2", "--json"])
+        .args(["--on", &places.join(",")])
+        .args(options)
+        .arg("--dir")
+        .arg(std::env::temp_dir())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let mut excesses = Vec::new();
+    for (name, row) in budgets {
+        for (place, budget) in places.iter().zip(row) {
+            let count = |what: &str| report[place][name][what].as_u64().unwrap();
+            let cost = (count("commits"), count("round_trips"));
+            if cost.0 > budget.0 || cost.1 > budget.1 {
+                excesses.push(format!("{name} on {place} took {cost:?}, over {budget:?}"));
+            }
+        }
+    }
+    assert_eq!(excesses, [""; 0]);
+    assert!(report[places[0]]["deliver"]["commits"].as_u64() >= Some(3), "nothing was counted");
+}
+
+#[test]
+fn operations_keep_to_their_budgets() {
+    let budgets = [
+        ("deliver", [(4, 4), (14, 60), (12, 12)]),
+        ("log in", [(2, 2), (6, 30), (4, 4)]),
+        ("FETCH", [(2, 2), (5, 65), (3, 3)]),
+        ("SEARCH", [(1, 1), (2, 65), (1, 1)]),
+        ("flag one", [(3, 3), (12, 42), (8, 8)]),
+        ("COPY", [(9, 9), (70, 330), (62, 62)]),
+        ("STORE", [(3, 3), (34, 135), (29, 29)]),
+        ("EXPUNGE", [(6, 6), (42, 135), (32, 32)]),
+        ("APPEND", [(9, 9), (28, 105), (19, 19)]),
+        ("cp -r", [(2, 2), (46, 170), (46, 46)]),
+        ("tar x", [(2, 2), (125, 360), (125, 125)]),
+        ("rsync", [(46, 46), (140, 460), (140, 140)]),
+        ("find", [(0, 0), (0, 30), (0, 0)]),
+        ("rm -r", [(3, 3), (24, 60), (24, 24)]),
+    ];
+    check(&[], ["library", "far-library", "mount"], &budgets);
+}
+
+#[test]
+fn operations_in_a_guest_keep_to_their_budgets() {
+    let budgets = [
+        ("deliver", [(5, 65)]),
+        ("log in", [(2, 45)]),
+        ("FETCH", [(2, 135)]),
+        ("SEARCH", [(1, 140)]),
+        ("flag one", [(3, 35)]),
+        ("COPY", [(9, 215)]),
+        ("STORE", [(3, 58)]),
+        ("EXPUNGE", [(6, 82)]),
+        ("APPEND", [(9, 86)]),
+        ("cp -r", [(2, 60)]),
+        ("tar x", [(2, 105)]),
+        ("rsync", [(46, 320)]),
+        ("find", [(0, 48)]),
+        ("rm -r", [(3, 75)]),
+    ];
+    check(&["--guest"], ["library"], &budgets);
+}
