@@ -6,8 +6,7 @@
 #
 # Each server is a set of namespaces with its own address, /etc and disks, and all end with this script.
 # emberfs, etcd and Dovecot are real. ssh, scp and systemctl are stand-ins, and the package's files are
-# copied into place. To try Dovecot 2.4, unpack its Debian packages and their dependencies with
-# `dpkg-deb -x`, and name that directory in DOVECOT_24.
+# copied into place. For Dovecot 2.4, DOVECOT_24 names the directory into which `make tools` has unpacked it.
 set -eEu
 build=$(realpath "$1")
 source=$(realpath "$(dirname "$0")/../../../..")
