@@ -98,6 +98,27 @@ tests:
             exp_annotations:
               summary: "Volume /v has missed three backups in a row."
               action: "Run `emberfs status` on its primary. Runbook: A backup is overdue or damaged."
+  - name: damage in a backup is reported unless the next one replaces it, and so is a check that has stopped
+    interval: 10m
+    input_series:
+      - series: emberfs_volume_backup_damaged_objects{instance="a", volume="1", path="/v"}
+        values: 1x6 0x10
+      - series: emberfs_volume_backup_damaged_objects{instance="a", volume="2", path="/w"}
+        values: 3x16
+      - series: emberfs_volume_backup_check_overdue{instance="a", volume="3", path="/x"}
+        values: 1x16
+    alert_rule_test:
+      - alertname: EmberfsBackupUnsound
+        eval_time: 130m
+        exp_alerts:
+          - exp_labels: {severity: warning, volume: "2", path: /w}
+            exp_annotations:
+              summary: "The last backup of /w is damaged, or its check is overdue."
+              action: "Run `emberfs status` on its primary. Runbook: A backup is overdue or damaged."
+          - exp_labels: {severity: warning, volume: "3", path: /x}
+            exp_annotations:
+              summary: "The last backup of /x is damaged, or its check is overdue."
+              action: "Run `emberfs status` on its primary. Runbook: A backup is overdue or damaged."
   - name: a volume whose nodes lack the schedule of the others is reported
     interval: 1m
     input_series:

@@ -143,6 +143,15 @@ groups:
         annotations:
           summary: "Volume {{ $labels.path }} has missed three backups in a row."
           action: "Run `emberfs status` on its primary. Runbook: A backup is overdue or damaged."
+      - alert: EmberfsBackupUnsound
+        expr: >-
+          min by (volume, path) (emberfs_volume_backup_damaged_objects) > 0
+          or min by (volume, path) (emberfs_volume_backup_check_overdue) == 1
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "The last backup of {{ $labels.path }} is damaged, or its check is overdue."
+          action: "Run `emberfs status` on its primary. Runbook: A backup is overdue or damaged."
       - alert: EmberfsBackupUnscheduled
         expr: >-
           max by (volume, path) (emberfs_volume_backup_scheduled) == 0

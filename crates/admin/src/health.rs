@@ -159,13 +159,10 @@ impl Status {
             }
         }
         found.extend(hiding.iter().map(|what| ((Health::Unavailable, what.clone()), Vec::new())));
-        for backup in self.backup.volumes.iter().filter(|backup| backup.overdue) {
-            let cause = backup.error.as_ref().map(|error| format!(" Last error: {error}."));
-            let what = format!(
-                "The backup is overdue. Try `emberfs backup run`.{}",
-                cause.unwrap_or_default()
-            );
-            found.entry((Health::Degraded, what)).or_default().push(backup.volume);
+        for backup in &self.backup.volumes {
+            for what in backup.problems() {
+                found.entry((Health::Degraded, what)).or_default().push(backup.volume);
+            }
         }
         for volume in self.unreachable() {
             let what = "The primary is unreachable. Run `emberfs status` on a node that has a copy: see `emberfs volume list`.";

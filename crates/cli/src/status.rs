@@ -262,14 +262,21 @@ impl Report {
             |interval| format!("every {}", show::uptime(Duration::from_secs(interval))),
         );
         let stalest = backup.volumes.iter().max_by_key(|it| it.age_seconds.unwrap_or(u64::MAX));
-        match stalest.map(|it| (self.node.path_of(it.volume), it.age_seconds)) {
+        let mut text = match stalest.map(|it| (self.node.path_of(it.volume), it.age_seconds)) {
             None => schedule,
             Some((path, None)) => format!("{schedule}; {path} has none"),
             Some((path, Some(age))) => {
                 let age = show::uptime(Duration::from_secs(age));
                 format!("{schedule}; the stalest, of {path}, is {age} old")
             }
+        };
+        let checks = backup.volumes.iter().filter_map(|it| Some((it.volume, it.check.as_ref()?)));
+        if let Some((volume, check)) = checks.max_by_key(|(_, check)| check.age_seconds) {
+            let age = show::uptime(Duration::from_secs(check.age_seconds));
+            let _ =
+                write!(text, "; the stalest check, of {}, is {age} old", self.node.path_of(volume));
         }
+        text
     }
 
     /// Why processes that have the client library have had to use the mount.

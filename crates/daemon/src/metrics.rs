@@ -6,7 +6,7 @@
 use std::fmt;
 
 use emberfs_admin::activity::Histogram;
-use emberfs_admin::backup::VolumeBackup;
+use emberfs_admin::backup::{VolumeBackup, VolumeCheck};
 use emberfs_admin::disks::SlowDisk;
 use emberfs_admin::{PeerStatus, Status};
 use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
@@ -99,6 +99,14 @@ const BACKUP: &[Family<VolumeBackup>] = &[
 ];
 
 #[rustfmt::skip]
+const BACKUP_CHECK: &[Family<VolumeCheck>] = &[
+    ("volume_backup_checked_ratio", "The share of the volume's last backup that it wrote, or that has been found sound since it began.", |it| f64::from(it.percent) / 100.0),
+    ("volume_backup_check_age_seconds", "The time within which each object of the volume's last backup has been written or read.", |it| it.age_seconds as f64),
+    ("volume_backup_check_overdue", "Whether some object of the volume's last backup has gone unread for a week longer than it should.", |it| it.overdue.into()),
+    ("volume_backup_damaged_objects", "The objects of the volume's last backup that were found missing or damaged.", |it| it.damaged_objects as f64),
+];
+
+#[rustfmt::skip]
 const BACKUP_SCHEDULE: &[Family<emberfs_admin::backup::Status>] = &[
     ("volume_backup_scheduled", "Whether this copy's node has a schedule, without which no backup counts as overdue.", |it| it.interval_seconds.is_some().into()),
 ];
@@ -177,6 +185,9 @@ impl Collector for Metrics {
         encode(&mut page, SPACE, &spaces)?;
         encode(&mut page, REPLICA, &replicas)?;
         encode(&mut page, BACKUP, &backups)?;
+        let checks =
+            backups.iter().filter_map(|(labels, it)| Some((labels.clone(), it.check.as_ref()?)));
+        encode(&mut page, BACKUP_CHECK, &checks.collect::<Vec<_>>())?;
         let schedules = backups.into_iter().map(|(labels, _)| (labels, &status.backup));
         encode(&mut page, BACKUP_SCHEDULE, &schedules.collect::<Vec<_>>())?;
         let disks = status.slow_disks.disks.iter().map(|it| (vec![("disk", it.name())], it));

@@ -3,7 +3,7 @@
 mod settings;
 
 use chrono::{DateTime, Utc};
-use emberfs_backup::{Access, BackupId, Summary};
+use emberfs_backup::{Access, BackupId, Checked, Summary};
 use emberfs_types::{NodeId, Position, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,12 @@ pub enum Message {
     Report(u64, Report),
     /// To every copy of a volume, with the repository's URL.
     BackedUp(VolumeId, String, BackupId),
+    /// Since version 5: as [`Self::Request`], for a backup that does not read the objects that it uses again.
+    RequestQuick(Order),
+    /// Since version 5: as [`Self::Run`], for such a backup.
+    RunQuick(Order, Position),
+    /// Since version 5: as [`Self::BackedUp`], with how far that backup has been checked.
+    Checked(VolumeId, String, BackupId, Checked),
 }
 
 /// The progress of an order.
@@ -97,5 +103,49 @@ pub struct VolumeBackup {
     /// Whether the schedule should have made a newer one long ago, or has lost its repository to another cluster.
     pub overdue: bool,
     /// Why this node's last attempt to list or schedule one failed, if it did.
+    pub error: Option<String>,
+    /// How far its objects have been checked, if this node has the repository's settings.
+    #[serde(default)]
+    pub check: Option<VolumeCheck>,
+}
+
+impl VolumeBackup {
+    /// What the operator must see to.
+    pub(crate) fn problems(&self) -> Vec<String> {
+        let cause = |error: &Option<String>| {
+            error.as_ref().map(|error| format!(" Last error: {error}.")).unwrap_or_default()
+        };
+        let mut problems = Vec::new();
+        if self.overdue {
+            problems.push(format!(
+                "The backup is overdue. Try `emberfs backup run`.{}",
+                cause(&self.error)
+            ));
+        }
+        match &self.check {
+            Some(check) if check.damaged_objects > 0 => problems.push(
+                "The last backup is damaged. Unless the schedule replaces it, try `emberfs backup run`.".into(),
+            ),
+            Some(check) if check.overdue => problems.push(format!(
+                "The check of the backups is overdue. Try `emberfs backup verify`.{}", cause(&check.error)
+            )),
+            _ => {}
+        }
+        problems
+    }
+}
+
+/// How far the objects of a volume's last backup have been checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeCheck {
+    /// The share of its stored bytes that it has written, or that have been found sound since it began.
+    pub percent: u8,
+    /// Each of its objects has been written or read within this time.
+    pub age_seconds: u64,
+    /// How many of them are missing or damaged, so that the next backup must replace them.
+    pub damaged_objects: u64,
+    /// Whether they should all have been read long ago.
+    pub overdue: bool,
+    /// Why this node's last turn of the check failed, if it did.
     pub error: Option<String>,
 }

@@ -22,12 +22,20 @@ pub struct Settings {
     /// The seconds between two backups of a volume. Zero turns the schedule off.
     #[serde(default = "default_interval_s", deserialize_with = "units::seconds")]
     pub interval_s: u32,
-    /// How many MiB a second this node may read for a backup.
+    /// How many MiB a second this node may read for a backup, and how many for the check.
     #[serde(default = "default_rate_mb", deserialize_with = "units::mebibytes")]
     pub rate_mb: u32,
     /// Which backups are kept. The others are pruned after each scheduled backup.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub keep: Retention,
+    /// The days between two checks of a volume's old objects. With zero, a check follows every backup.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub verify_days: u16,
+}
+
+/// Release 0.5 refuses a configuration that names a setting which it does not know.
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 const fn default_interval_s() -> u32 {
@@ -47,6 +55,11 @@ impl Settings {
     /// The time between two scheduled backups of a volume, if there is a schedule.
     pub fn interval(&self) -> Option<Duration> {
         (self.interval_s > 0).then(|| Duration::from_secs(self.interval_s.into()))
+    }
+
+    /// The time between two checks of a volume's old objects.
+    pub fn check_every(&self) -> Duration {
+        Duration::from_hours(24 * u64::from(self.verify_days))
     }
 
     /// Makes the paths absolute.

@@ -8,10 +8,10 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use emberfs_backup::{BackupId, Member, Pruned, Repository, Retention, Summary, Verified};
+use emberfs_backup::{BackupId, Checked, Member, Pruned, Repository, Retention, Summary, Verified};
 use serde_json::{Value, json};
 
-use super::{Location, Ownership, saved_path, summary_json, time, unsaved, with_progress};
+use super::{Location, Ownership, checked_json, saved_path, time, unsaved, with_progress};
 use crate::{print, show};
 
 const UNKNOWN_VOLUME: &str = "(unknown volume)";
@@ -37,6 +37,9 @@ pub struct Prune {
     /// Keep each volume's N newest backups [default, if no rule is given: the node's rules]
     #[arg(long, value_name = "N")]
     keep_last: Option<usize>,
+    /// Keep the newest backup of each of N hours
+    #[arg(long, value_name = "N")]
+    keep_hourly: Option<usize>,
     /// Keep the newest backup of each of N days
     #[arg(long, value_name = "N")]
     keep_daily: Option<usize>,
@@ -56,18 +59,22 @@ pub fn list(repository: &Repository, selection: &Selection, json: bool) -> Resul
     if json {
         print(&backups.map(listed_json).collect::<Value>().to_string());
     } else {
-        let width = backups.clone().map(|it| it.origin.cluster.len()).fold(12, usize::max);
+        let width = backups.clone().map(|(it, _)| it.origin.cluster.len()).fold(12, usize::max);
         let mut text = format!(
-            "time                      files      size        uploaded    {:<width$}  volume\n",
+            "time                      files      size        uploaded    checked  {:<width$}  volume\n",
             "cluster"
         );
-        for backup in backups {
+        for (backup, checked) in backups {
+            let checked = match checked {
+                Checked { damaged_objects: 1.., .. } => "damaged".into(),
+                Checked { percent, .. } => format!("{percent}%"),
+            };
             let (size, uploaded) = (show::size(backup.bytes), show::size(backup.uploaded_bytes));
             let (time, files, origin) = (time(backup.id), backup.files, &backup.origin);
             let (cluster, path) = (&origin.cluster, &origin.path);
             _ = writeln!(
                 text,
-                "{time}  {files:<9}  {size:<10}  {uploaded:<10}  {cluster:<width$}  {path}"
+                "{time}  {files:<9}  {size:<10}  {uploaded:<10}  {checked:<7}  {cluster:<width$}  {path}"
             );
         }
         print(&text);
@@ -78,9 +85,9 @@ pub fn list(repository: &Repository, selection: &Selection, json: bool) -> Resul
     Ok(())
 }
 
-fn listed_json(backup: &Summary) -> Value {
+fn listed_json((backup, checked): &(Summary, Checked)) -> Value {
     let member = |it: &Member| json!({ "path": it.path, "id": it.backup.map(|id| id.to_string()) });
-    let mut json = summary_json(backup);
+    let mut json = checked_json(backup, Some(*checked));
     if let Some(set) = backup.addenda.set.as_ref().filter(|set| !set.is_empty()) {
         json["set"] = set.iter().map(member).collect();
     }
@@ -98,7 +105,7 @@ pub fn verify(
     let verified = with_progress("read", None, |progress| repository.verify(path, progress))?;
     let bad: Vec<_> = verified.iter().filter(|it| !it.bad_objects.is_empty()).collect();
     if json {
-        let row = |Verified { id, path, bad_objects }: &Verified| {
+        let row = |Verified { id, path, bad_objects, .. }: &Verified| {
             json!({
                 "id": id.to_string(), "time": time(*id), "path": path,
                 "good": bad_objects.is_empty(), "bad_objects": bad_objects,
@@ -118,6 +125,12 @@ pub fn verify(
             print(&format!("Read the backups of {path}."));
         }
         print(&format!("{} of {} backups are good.", verified.len() - bad.len(), verified.len()));
+    }
+    if verified.iter().any(|it| !it.is_recorded) {
+        eprintln!(
+            "Warning: what was found could not be recorded in the repository, so `backup list` and \
+             the scheduled backups do not know of it."
+        );
     }
     let mut unsaved = repository.unsaved_volumes(path)?;
     let unknown = unsaved::in_cluster(repository, location, &selected);
@@ -151,8 +164,8 @@ pub fn verify(
 impl Prune {
     pub fn run(&self, repository: &Repository, location: &Location, json: bool) -> Result<()> {
         let path = self.selection.path()?;
-        let rules = [self.keep_last, self.keep_daily, self.keep_monthly];
-        if let Some(config) = location.own_config(rules == [None; 3]) {
+        let rules = [self.keep_last, self.keep_hourly, self.keep_daily, self.keep_monthly];
+        if let Some(config) = location.own_config(rules == [None; 4]) {
             self.ownership.check(repository, &config)?;
             if !self.dry_run {
                 self.ownership.assume(repository, &config)?;
@@ -162,16 +175,16 @@ impl Prune {
         }
         let retention = match rules {
             // A guess at the site's rules could remove backups that those keep.
-            [None, None, None] => location.settings(None).map_or_else(
+            [None, None, None, None] => location.settings(None).map_or_else(
                 |_| {
                     eprintln!("Note: no rule is given or configured, so every backup is kept. See --keep-last.");
-                    Retention { last: usize::MAX, daily: 0, monthly: 0 }
+                    Retention::only_last(usize::MAX)
                 },
                 |settings| settings.keep,
             ),
             rules => {
-                let [last, daily, monthly] = rules.map(Option::unwrap_or_default);
-                Retention { last, daily, monthly }
+                let [last, hourly, daily, monthly] = rules.map(Option::unwrap_or_default);
+                Retention { last, hourly, daily, monthly }
             }
         };
         let volumes = repository.prune(path.as_os_str().as_bytes(), retention, self.dry_run)?;
@@ -185,6 +198,13 @@ impl Prune {
                 let (removed, kept) = (pruned.removed.len(), pruned.kept.len());
                 let freed = show::size(pruned.freed_bytes);
                 print(&format!("{path}: {verb} {removed} backups and {freed}, keeping {kept}."));
+            }
+            for &id in &pruned.kept_for_check {
+                eprintln!(
+                    "Note: the backup of {path} as of {} is kept until a later one has been checked \
+                     whole. `emberfs backup verify` does that now.",
+                    time(id)
+                );
             }
             for &id in &pruned.kept_for_damage {
                 eprintln!(

@@ -18,7 +18,7 @@ use chrono::SecondsFormat;
 use clap::{Args, Subcommand};
 use emberfs_admin::backup::Settings;
 use emberfs_admin::{Config, mounts};
-use emberfs_backup::{Access, BackupId, Progress, Repository, Secret, Summary};
+use emberfs_backup::{Access, BackupId, Checked, Progress, Repository, Secret, Summary};
 use serde_json::{Value, json};
 
 use crate::{packaged_config, print, show, status};
@@ -61,14 +61,14 @@ enum Command {
     /// Each backup holds everything that was written before the command began. A replica takes the
     /// backup if one is in sync. If that node fails, another copy takes over.
     Run(run::Options),
-    /// List the backups
+    /// List the backups, and how far each has been checked
     List(inspect::Selection),
     /// Read every object that the backups need, and fail if any is missing or damaged
     Verify(inspect::Selection),
     /// Remove expired backups, and the data that no other backup needs
     ///
-    /// A backup is kept if any rule keeps it. A volume's last good backup is always kept, and so is
-    /// the data that a running backup needs.
+    /// A backup is kept if any rule keeps it. A volume's last good backup is always kept, and so are
+    /// the last one that has been checked whole, and the data that a running backup needs.
     Prune(inspect::Prune),
     /// Restore a file or a directory, such as one mailbox, or `/` for all volumes
     ///
@@ -184,6 +184,18 @@ fn summary_json(backup: &Summary) -> Value {
         "unreadable_bytes": backup.unreadable_bytes,
         "lacks_removed_files": backup.addenda.lacks_removed_files,
     })
+}
+
+/// As [`summary_json`], with how far the backup has been checked, if that is known.
+fn checked_json(backup: &Summary, checked: Option<Checked>) -> Value {
+    let mut json = summary_json(backup);
+    if let Some(checked) = checked {
+        json["checked_whole"] = checked.is_whole().into();
+        json["checked_percent"] = checked.percent.into();
+        json["checked_as_of"] = time(checked.as_of).into();
+        json["damaged_objects"] = checked.damaged_objects.into();
+    }
+    json
 }
 
 /// Shows how far `work` has come until it ends.

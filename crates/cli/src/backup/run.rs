@@ -9,11 +9,11 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use emberfs_admin::backup::{Message, Order, Report, Stage};
 use emberfs_admin::{self as admin, Config, Request, Response};
-use emberfs_backup::{Access, Error, Repository, Summary, in_run};
-use emberfs_types::{AdminOp, FileId, Placement, TrashOp};
+use emberfs_backup::{Access, Checked, Error, Repository, Summary, in_run};
+use emberfs_types::{AdminOp, FileId, Placement, TrashOp, Version};
 use serde_json::{Value, json};
 
-use super::{Location, Ownership, summary_json, time};
+use super::{Location, Ownership, checked_json, time};
 use crate::cluster::Cluster;
 use crate::volume_of::volume_of;
 use crate::{links, print, show, status};
@@ -28,6 +28,7 @@ const ORDERS_MAX: usize = 32;
 const OLD_MAP: &str = "this node's map does not have the volume. See `emberfs status`";
 
 #[derive(Args)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent options")]
 pub struct Options {
     /// Any path inside each volume, in a mount
     #[arg(value_name = "PATH", required = true)]
@@ -38,6 +39,10 @@ pub struct Options {
     /// Upload everything instead of only the changes. Use this after `verify` has found damage
     #[arg(long)]
     full: bool,
+    /// Do not read the objects that the backup uses again, as a scheduled one does not. It replaces only the
+    /// damage that the nodes' check or `verify` has found
+    #[arg(long, conflicts_with = "full")]
+    quick: bool,
     /// Show which volumes would be backed up, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -52,6 +57,8 @@ struct Task {
     volume: String,
     path: PathBuf,
     order: Order,
+    /// Makes the message that asks for it.
+    request: fn(Order) -> Message,
     /// When the order was given, or is to be.
     given: Instant,
     is_given: bool,
@@ -65,9 +72,15 @@ impl Options {
         let access = is_explicit.then(|| location.access(Some(&self.paths[0]))).transpose()?;
         access.iter().try_for_each(Access::expect_self_contained)?;
         let repository = access.as_ref().map(Repository::open).transpose()?;
+        ensure!(
+            !self.quick || status::ask(&self.paths[0])?.protocol.in_use >= Version::V5,
+            "--quick needs protocol version 5. Finish the upgrade with `emberfs finalize`"
+        );
+        let request = if self.quick { Message::RequestQuick } else { Message::Request };
         let (mut waiting, run) = (VecDeque::new(), rand::random());
         for (volume, path) in self.volumes()?.into_values() {
-            waiting.push_back(Task::new(volume, path, run, access.clone(), self.full)?);
+            let task = Task::new(volume, path, run, access.clone(), self.full)?;
+            waiting.push_back(Task { request, ..task });
         }
         if self.ownership.take_over {
             self.take_over(location)?;
@@ -109,12 +122,29 @@ impl Options {
             follow(inner, json, &mut done, &mut failed);
             waiting = outer;
         }
-        if let Err(error) = self.warn_of_markers(location, &done) {
+        let repository =
+            location.access(Some(&self.paths[0])).and_then(|it| Ok(Repository::open(&it)?));
+        if json {
+            let checked = |backup: &Summary| {
+                let known = (!self.quick).then(|| Checked::whole(backup.id));
+                known.or_else(|| repository.as_ref().ok()?.checked(backup).ok())
+            };
+            print(
+                &done
+                    .values()
+                    .map(|it| checked_json(it, checked(it)))
+                    .collect::<Value>()
+                    .to_string(),
+            );
+        }
+        if !done.is_empty()
+            && let Err(error) = repository.and_then(|it| warn_of_markers(&it, &done))
+        {
             eprintln!(
                 "Note: the backups were not checked for half-restored directories: {error:#}."
             );
         }
-        conclude(&done, failed.len(), total, json)
+        conclude(&done, failed.len(), total)
     }
 
     fn config(&self) -> Result<Config> {
@@ -126,21 +156,6 @@ impl Options {
         let config = self.config()?;
         self.ownership.check(&repository, &config)?;
         if self.dry_run { Ok(()) } else { self.ownership.assume(&repository, &config) }
-    }
-
-    /// Such a backup is exact, but does not pass for the directory in a restore.
-    fn warn_of_markers(&self, location: &Location, done: &BTreeMap<String, Summary>) -> Result<()> {
-        if done.is_empty() {
-            return Ok(());
-        }
-        let repository = Repository::open(&location.access(Some(&self.paths[0]))?)?;
-        for path in repository.half_restored(done.values())?.iter().map(show::safe) {
-            eprintln!(
-                "Warning: {path} is half restored, so this backup will not pass for it. Finish that \
-                 restore, or remove EMBERFS-RESTORE-INCOMPLETE there, and take another backup."
-            );
-        }
-        Ok(())
     }
 
     /// The volumes to back up, by their top directories, each with a path that leads into it.
@@ -173,6 +188,17 @@ pub fn back_up_volume(volume: &str, path: PathBuf) -> Result<()> {
     let mut task = Task::new(placement, path, rand::random(), None, false)?;
     while task.advance()?.is_none() {
         thread::sleep(POLL);
+    }
+    Ok(())
+}
+
+/// Such a backup is exact, but does not pass for the directory in a restore.
+fn warn_of_markers(repository: &Repository, done: &BTreeMap<String, Summary>) -> Result<()> {
+    for path in repository.half_restored(done.values())?.iter().map(show::safe) {
+        eprintln!(
+            "Warning: {path} is half restored, so this backup will not pass for it. Finish that \
+             restore, or remove EMBERFS-RESTORE-INCOMPLETE there, and take another backup."
+        );
     }
     Ok(())
 }
@@ -223,15 +249,7 @@ fn follow(
     show::progress("");
 }
 
-fn conclude(
-    done: &BTreeMap<String, Summary>,
-    failures: usize,
-    total: usize,
-    json: bool,
-) -> Result<()> {
-    if json {
-        print(&done.values().map(summary_json).collect::<Value>().to_string());
-    }
+fn conclude(done: &BTreeMap<String, Summary>, failures: usize, total: usize) -> Result<()> {
     for backup in done.values().filter(|backup| backup.addenda.lacks_removed_files) {
         eprintln!(
             "Warning: the backup of {} lacks some files that were removed since its last one, because \
@@ -282,7 +300,15 @@ impl Task {
             scheduled: false,
         };
         let volume = placement.path;
-        Ok(Self { volume, path, order, given: Instant::now(), is_given: false, bytes: 0 })
+        Ok(Self {
+            volume,
+            path,
+            order,
+            request: Message::Request,
+            given: Instant::now(),
+            is_given: false,
+            bytes: 0,
+        })
     }
 
     /// Marks the run's beginning in the volume's trash, and returns whether that has succeeded.
@@ -356,7 +382,7 @@ impl Task {
     fn give(&mut self) -> Result<()> {
         self.order.id = in_run(self.order.id, rand::random());
         let (primary, message) = (admin::locate(&self.path)?.primary, self.order.clone());
-        admin::ask(&self.path, &Request::Backup(primary, Message::Request(message).into()))?;
+        admin::ask(&self.path, &Request::Backup(primary, (self.request)(message).into()))?;
         (self.given, self.is_given) = (Instant::now(), true);
         Ok(())
     }

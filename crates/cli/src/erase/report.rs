@@ -25,7 +25,8 @@ const NOT_COVERED: [&str; 6] = [
 /// Reports a new erasure. `url` is the repository that has been told of it.
 pub fn erased(target: &Target, time: Timestamp, spared: usize, url: Option<&str>, json: bool) {
     let settings = target.cluster.config.backup.as_ref().filter(|it| Some(&*it.repo) == url);
-    let backup_days = settings.and_then(|it| Some(it.keep.erasure_days(it.interval()?)));
+    let backup_days =
+        settings.and_then(|it| Some(it.keep.erasure_days(it.interval()?, it.check_every())));
     if json {
         let report = json!({
             "path": target.path.to_string_lossy(), "erased_at": text(time), "spared_files": spared,

@@ -11,7 +11,8 @@ use emberfs_backup::Progress;
 use emberfs_replication::RoleName;
 use emberfs_types::{NodeId, Position};
 
-use super::{Context, Message, Order, Stage, job};
+use super::job::{self, Job};
+use super::{Context, Message, Order, Stage};
 
 const QUEUE_MAX: usize = 64;
 const REPORT_EVERY: Duration = Duration::from_millis(500);
@@ -43,7 +44,7 @@ pub fn run(context: &Arc<Context>, messages: &Receiver<Message>) {
 
 struct Dispatcher<'a> {
     context: &'a Arc<Context>,
-    queue: VecDeque<(Order, Position)>,
+    queue: VecDeque<Job>,
     running: Option<Running>,
 }
 
@@ -51,33 +52,45 @@ impl Dispatcher<'_> {
     fn handle(&mut self, message: Message) {
         let Context { config, state, .. } = &**self.context;
         let has_schedule = config.backup.as_ref().is_some_and(|it| it.interval().is_some());
+        let is_own = |url: &str| config.backup.as_ref().is_none_or(|it| it.repo == url);
         match message {
             Message::Request(order)
                 if order.scheduled && order.report_to != config.node && has_schedule =>
             {
                 self.context.report(&order, Stage::NotDue);
             }
-            Message::Request(order) => match self.choose_copy(&order) {
-                Some((node, position)) => self.context.send(node, Message::Run(order, position)),
-                None => self.refuse(&order, "it is not the volume's primary"),
-            },
-            Message::Run(order, _) if self.queue.len() == QUEUE_MAX => {
-                self.refuse(&order, "too many backups are waiting");
-            }
-            Message::Run(order, position) => {
-                // An operator is waiting for a manual backup, so it goes ahead of the scheduled
-                // ones.
-                let scheduled = self.queue.iter().position(|(other, _)| other.scheduled);
-                let place = scheduled.filter(|_| !order.scheduled).unwrap_or(self.queue.len());
-                self.queue.insert(place, (order, position));
+            Message::Request(order) => self.pass_on(order, Message::Run),
+            Message::RequestQuick(order) => self.pass_on(order, Message::RunQuick),
+            Message::Run(order, position) => self.enqueue(Job { order, position, quick: false }),
+            Message::RunQuick(order, position) => {
+                self.enqueue(Job { order, position, quick: true });
             }
             Message::Report(order, report) => state.note_report(order, report),
-            Message::BackedUp(volume, url, id) => {
-                if config.backup.as_ref().is_none_or(|settings| settings.repo == url) {
-                    state.note_backup(volume, Some(id));
-                }
+            Message::BackedUp(volume, url, id) if is_own(&url) => {
+                state.note_backup(volume, Some(id));
             }
+            Message::Checked(volume, url, id, checked) if is_own(&url) => {
+                state.note_check(volume, id, checked);
+            }
+            Message::BackedUp(..) | Message::Checked(..) => {}
         }
+    }
+
+    fn pass_on(&self, order: Order, run: fn(Order, Position) -> Message) {
+        match self.choose_copy(&order) {
+            Some((node, position)) => self.context.send(node, run(order, position)),
+            None => self.refuse(&order, "it is not the volume's primary"),
+        }
+    }
+
+    fn enqueue(&mut self, job: Job) {
+        if self.queue.len() == QUEUE_MAX {
+            return self.refuse(&job.order, "too many backups are waiting");
+        }
+        // An operator is waiting for a manual backup, so it goes ahead of the scheduled ones.
+        let scheduled = self.queue.iter().position(|other| other.order.scheduled);
+        let place = scheduled.filter(|_| !job.order.scheduled).unwrap_or(self.queue.len());
+        self.queue.insert(place, job);
     }
 
     /// If this node is the primary, returns the node that should take the backup, and the end of
@@ -108,11 +121,12 @@ impl Dispatcher<'_> {
             self.context.report(&ended.order, stage);
         }
         while self.running.is_none()
-            && let Some((order, position)) = self.queue.pop_front()
+            && let Some(job) = self.queue.pop_front()
         {
             let progress = Arc::<Progress>::default();
-            let job = (Arc::clone(self.context), order.clone(), Arc::clone(&progress));
-            let work = move || job::run(&job.0, &job.1, position, &job.2);
+            let (order, context, watched) =
+                (job.order.clone(), Arc::clone(self.context), Arc::clone(&progress));
+            let work = move || job::run(&context, &job, &watched);
             match thread::Builder::new().name("backup-job".into()).spawn(work) {
                 Ok(thread) => self.running = Some(Running { order, progress, thread }),
                 Err(error) => self.refuse(&order, &error.to_string()),
@@ -122,7 +136,7 @@ impl Dispatcher<'_> {
 
     fn report_progress(&self) {
         let running = self.running.iter().map(|it| (&it.order, it.progress.bytes()));
-        for (order, bytes) in running.chain(self.queue.iter().map(|(order, _)| (order, 0))) {
+        for (order, bytes) in running.chain(self.queue.iter().map(|job| (&job.order, 0))) {
             self.context.report(order, Stage::Running(bytes));
         }
     }

@@ -18,6 +18,7 @@ mod job;
 mod scheduler;
 mod shedding;
 mod state;
+mod upkeep;
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
@@ -27,9 +28,10 @@ use std::{io, thread};
 use emberfs_admin::backup::{Message, Order, Report, Settings, Stage, Status};
 use emberfs_admin::{self as admin, Config, Request, Response};
 use emberfs_rocks::Snapshots;
-use emberfs_types::{AdminOp, FileId, NodeId, TrashOp, VolumeId};
+use emberfs_types::{AdminOp, FileId, NodeId, TrashOp, Version, VolumeId};
 
 use state::State;
+use upkeep::Queue;
 
 /// Further messages are dropped.
 const INBOX_MAX: usize = 1024;
@@ -40,6 +42,8 @@ struct Context {
     config: Config,
     snapshots: Snapshots,
     state: State,
+    to_check: Queue,
+    to_prune: Queue,
 }
 
 impl Context {
@@ -59,6 +63,11 @@ impl Context {
         _ = admin::ask_at(&self.config.runtime_dir(), &request);
     }
 
+    /// Release 0.5 has no check, and its `prune` does not know which backups have been checked.
+    fn has_quick_backups(&self) -> bool {
+        self.node_status().is_some_and(|status| status.protocol.in_use >= Version::V5)
+    }
+
     fn node_status(&self) -> Option<Box<admin::Status>> {
         match admin::ask_at(&self.config.runtime_dir(), &Request::Status) {
             Ok(Response::Status(status)) => Some(status),
@@ -76,17 +85,24 @@ pub(crate) struct Backups {
 impl Backups {
     pub fn start(config: &Config, snapshots: Snapshots) -> io::Result<Self> {
         let state = State::new(config.backup.as_ref());
-        let context = Arc::new(Context { config: config.clone(), snapshots, state });
+        let (to_check, to_prune) = Default::default();
+        let context =
+            Arc::new(Context { config: config.clone(), snapshots, state, to_check, to_prune });
         let (inbox, messages) = mpsc::sync_channel(INBOX_MAX);
         let shared = Arc::clone(&context);
         let dispatch = move || dispatcher::run(&shared, &messages);
         thread::Builder::new().name("backup".into()).spawn(dispatch)?;
         let shared = Arc::clone(&context);
         thread::Builder::new().name("trash".into()).spawn(move || shedding::run(&shared))?;
-        if let Some(settings) = config.backup.clone() {
+        let services = [
+            ("backup-schedule", scheduler::run as fn(&Context, &Settings)),
+            ("backup-check", upkeep::check),
+            ("backup-prune", upkeep::prune),
+        ];
+        for (name, serve) in services {
+            let Some(settings) = config.backup.clone() else { break };
             let shared = Arc::clone(&context);
-            let schedule = move || scheduler::run(&shared, &settings);
-            thread::Builder::new().name("backup-schedule".into()).spawn(schedule)?;
+            thread::Builder::new().name(name.into()).spawn(move || serve(&shared, &settings))?;
         }
         Ok(Self { inbox, context })
     }

@@ -10,11 +10,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use emberfs_admin as admin;
-use emberfs_backup::{Error, Repository};
+use emberfs_backup::Error;
 use emberfs_replication::{RoleName, VolumeStatus};
 use emberfs_types::VolumeId;
 
-use super::{Context, Message, Order, Settings, Stage};
+use super::{Context, Message, Order, Settings, Stage, upkeep};
 
 const TICK: Duration = Duration::from_secs(1);
 /// Nodes tell each other of their backups, so the listing only makes up for lost messages.
@@ -35,6 +35,8 @@ struct Schedule {
     not_before: Instant,
     /// The end of the pause after a replica's order that came to nothing. It does not bind a primary.
     stand_in_not_before: Instant,
+    /// A damaged backup is replaced at once, but only once in an interval, since each backup expires an older one.
+    repair_not_before: Instant,
 }
 
 pub fn run(context: &Context, settings: &Settings) {
@@ -77,12 +79,8 @@ impl Scheduler<'_> {
             else {
                 continue;
             };
-            let open = || {
-                let repository = Repository::open(&self.settings.access()?)?;
-                repository.check_name(&cluster, self.context.config.cluster_id)?;
-                repository.check_owner(&cluster).map(|()| repository)
-            };
-            let repository = repository.get_or_insert_with(open);
+            let repository =
+                repository.get_or_insert_with(|| upkeep::open(self.context, self.settings));
             self.context.state.note_shut_out(volume, matches!(repository, Err(Error::OtherOwner)));
             let latest = match repository {
                 Ok(repository) => repository
@@ -92,7 +90,14 @@ impl Scheduler<'_> {
             };
             schedule.list_at = now + if latest.is_ok() { LIST_EVERY } else { RETRY_AFTER };
             match latest {
-                Ok(latest) => self.context.state.note_backup(volume, latest),
+                Ok(Some(latest)) => {
+                    self.context.state.note_check(volume, latest.id, latest.checked);
+                    // This resumes the check after a restart or a failure.
+                    if latest.node == status.node {
+                        self.context.to_check.add(placement);
+                    }
+                }
+                Ok(None) => {}
                 Err(error) => self.context.state.note_error(volume, error),
             }
         }
@@ -107,8 +112,9 @@ impl Scheduler<'_> {
         let is_due = |copy: &&VolumeStatus| {
             let wait =
                 if copy.role == RoleName::Primary { interval } else { interval + interval / 10 };
-            age(copy.volume) >= wait
-                && self.volumes[&copy.volume].is_idle(copy.role == RoleName::Primary, now)
+            let schedule = &self.volumes[&copy.volume];
+            (age(copy.volume) >= wait && schedule.is_idle(copy.role == RoleName::Primary, now))
+                || (context.state.is_damaged(copy.volume) && schedule.may_repair(now))
         };
         let due = status.engine.replication.volumes.iter().filter(is_due);
         let mut due: Vec<_> = due.filter_map(|it| Some((it.volume, it.primary?))).collect();
@@ -126,6 +132,9 @@ impl Scheduler<'_> {
                 scheduled: true,
             };
             schedule.order = Some((order.id, Instant::now()));
+            if context.state.is_damaged(volume) {
+                schedule.repair_not_before = now + interval;
+            }
             schedule.is_stand_in = primary != status.node;
             context.send(primary, Message::Request(order));
         }
@@ -141,6 +150,7 @@ impl Schedule {
             failures: 0,
             not_before: now,
             stand_in_not_before: now,
+            repair_not_before: now,
         }
     }
 
@@ -148,6 +158,10 @@ impl Schedule {
         self.order.is_none()
             && self.not_before <= now
             && (is_primary || self.stand_in_not_before <= now)
+    }
+
+    fn may_repair(&self, now: Instant) -> bool {
+        self.order.is_none() && self.repair_not_before <= now
     }
 
     /// Pauses after an order that made no backup.

@@ -75,6 +75,8 @@ pub enum Error {
     Outdated,
     #[error("the store's clock says {store}, and this node's says {node}. Set the wrong one")]
     ClockBehind { store: DateTime<Utc>, node: DateTime<Utc> },
+    #[error("the repository does not give back what is written to {0}")]
+    Unwritable(String),
     #[error("{}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
     /// The request cannot be carried out as it stands. The text says why.

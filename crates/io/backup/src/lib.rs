@@ -1,6 +1,6 @@
 //! Backups of volumes in object storage, and restores from them.
 //!
-//! A backup is one volume at one committed position. All objects but the owner and the catalogs are immutable:
+//! A backup is one volume at one committed position. All objects but the owner, the checks and the catalogs are immutable:
 //!
 //! ```text
 //! config                       the format, and what is needed to check a key
@@ -9,7 +9,7 @@
 //! receipts/VOLUME/BACKUP       shows if the manifest is lost
 //! data/VOLUME/BACKUP_N         a pack of file contents, or a sorted table of the index
 //! locks/VOLUME/BACKUP_PARENT   a backup that is running
-//! damaged/VOLUME/BACKUP_N      an object that has been found damaged
+//! checks/VOLUME                when each pack and table was last read, and which were damaged
 //! erasures/VOLUME/PATH/TIME_…  a path that no restore may take from earlier backups
 //! clusters/NAME                which migrated cluster has this name
 //! catalogs/VOLUME              names the backups and locks, in case a listing lacks one
@@ -31,6 +31,7 @@
 
 mod backup;
 mod catalog;
+mod check;
 mod conditional_write;
 mod crypto;
 mod erasures;
@@ -44,6 +45,7 @@ mod parallel;
 mod prune;
 mod repository;
 mod restore;
+mod retention;
 mod sets;
 mod storage;
 #[cfg(test)]
@@ -53,13 +55,15 @@ mod upkeep_tests;
 mod verify;
 
 pub use backup::{BackupOptions, Progress};
+pub use check::{CheckOptions, Checked, Latest, Turn};
 pub use crypto::Secret;
 pub use erasures::{Erasure, Remains};
 pub use error::{Error, Result};
 pub use manifest::{Addenda, BackupId, Member, Origin, Summary, date, in_run};
-pub use prune::{Pruned, Retention};
+pub use prune::Pruned;
 pub use repository::{Access, Repository};
 pub use restore::{
     MaybeMoved, RestoreOptions, RestorePlan, Restored, is_left_by_restore, is_unspent_marker,
 };
+pub use retention::Retention;
 pub use verify::Verified;

@@ -1,6 +1,6 @@
 //! A manifest describes one backup. The backup exists once its manifest does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
@@ -181,6 +181,11 @@ impl Summary {
             && losses.iter().rev().take_while(is_later).all(|loss| self.position <= loss.kept)
     }
 
+    /// The last backup, up to this one, that read all the objects that it used again.
+    pub(crate) fn last_thorough(&self) -> BackupId {
+        self.addenda.upkeep.last_thorough.unwrap_or(self.id)
+    }
+
     /// A time up to which the backup has every change. A snapshot may be somewhat older than its backup.
     pub(crate) fn as_of(&self) -> DateTime<Utc> {
         self.addenda.as_of.map_or(self.id.time(), |time| date(time).min(self.id.time()))
@@ -200,10 +205,24 @@ pub struct Addenda {
     /// Unused. It only keeps its place in the format.
     pub(crate) scrubbed: Option<ObjectId>,
     pub(crate) chain: Chain,
-    /// The epoch of the volume's last accepted loss, or 0 if it has had none. It is stored at the very
-    /// end, where earlier releases neither write nor look.
+    /// The epoch of the volume's last accepted loss, or 0 if it has had none. It is stored after
+    /// [`Seen`], where release 0.4 neither writes nor looks.
     #[serde(skip)]
     pub(crate) history: Option<Epoch>,
+    /// It is stored after that, where release 0.5 does not look.
+    #[serde(skip)]
+    pub(crate) upkeep: Upkeep,
+}
+
+/// What spares the check and `prune` from reading a whole backup. An earlier release's backup has the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Upkeep {
+    /// For a quick backup, the last one before it that was thorough.
+    pub last_thorough: Option<BackupId>,
+    /// The last quick backup that replaced a damaged object.
+    pub last_repair: Option<BackupId>,
+    /// The directories that have the name of a restore's marker, unless they are unknown or too many.
+    pub marked: Option<BTreeSet<InodeId>>,
 }
 
 /// What a backup has learnt of its inodes, so that the next need not visit them all.
@@ -326,7 +345,8 @@ pub struct Manifest {
 impl Manifest {
     pub fn encode(&self) -> Vec<u8> {
         let addenda = &self.summary.addenda;
-        postcard::to_stdvec(&(self, addenda, &self.seen, addenda.history)).expect("a vector grows")
+        let parts = (self, addenda, &self.seen, addenda.history, &addenda.upkeep);
+        postcard::to_stdvec(&parts).expect("a vector grows")
     }
 
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
@@ -335,7 +355,10 @@ impl Manifest {
             ((manifest.summary.addenda, manifest.seen), rest) = postcard::take_from_bytes(rest)?;
         }
         if !rest.is_empty() {
-            manifest.summary.addenda.history = postcard::from_bytes(rest)?;
+            (manifest.summary.addenda.history, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if !rest.is_empty() {
+            manifest.summary.addenda.upkeep = postcard::from_bytes(rest)?;
         }
         Ok(manifest)
     }

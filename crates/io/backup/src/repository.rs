@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{env, fmt, fs};
 
-use emberfs_types::{VolumeId, text};
+use emberfs_types::text;
 use serde::{Deserialize, Serialize};
 
+use crate::check::Checked;
 use crate::crypto::{self, Cipher, MasterKey, Secret};
 use crate::manifest::{BackupId, Manifest, Object, ObjectId, Summary};
 use crate::restore::Held;
@@ -148,29 +149,21 @@ impl Repository {
         self.storage.downloaded()
     }
 
-    /// The newest backup under `path`, unless it is unusable, or of another cluster or volume.
-    pub fn latest(&self, path: &str, cluster: &str, volume: VolumeId) -> Result<Option<BackupId>> {
-        let store = self.volume(path.as_bytes());
-        let Some(id) = store.backups()?.pop() else { return Ok(None) };
-        let origin = match store.manifest(id) {
-            Err(error) if error.is_unusable() => return Ok(None),
-            manifest => manifest?.summary.origin,
-        };
-        Ok((origin.cluster == cluster && origin.volume == volume).then_some(id))
-    }
-
     /// The backups of the volume that holds `path`, and of the volumes below it, oldest first.
     /// A manifest that cannot be read gives an error in its place.
-    pub fn list(&self, path: &[u8]) -> Result<Vec<Result<Summary>>> {
+    pub fn list(&self, path: &[u8]) -> Result<Vec<Result<(Summary, Checked)>>> {
         let volumes = self.volumes_around(path)?;
-        let backups = volumes.iter().flat_map(|(it, ids)| ids.iter().map(move |&id| (it, id)));
+        let ledgers = parallel::map(&volumes, |(volume, _)| volume.ledger())?;
+        let volumes = volumes.iter().zip(&ledgers);
+        let backups =
+            volumes.flat_map(|((it, ids), ledger)| ids.iter().map(move |&id| ((it, ledger), id)));
         let mut backups: Vec<_> = backups.collect();
         backups.sort_by_key(|&(_, id)| id);
-        let listed = parallel::map(backups, |(volume, id)| match volume.manifest(id) {
+        let listed = parallel::map(backups, |((volume, ledger), id)| match volume.manifest(id) {
             // A `prune` has just removed it.
             Err(Error::Missing(_)) => Ok(None),
             Err(error) if !error.is_unusable() => Err(error),
-            manifest => Ok(Some(manifest.map(|manifest| manifest.summary))),
+            manifest => Ok(Some(manifest.map(|it| (it.summary.clone(), ledger.checked(&it))))),
         })?;
         Ok(listed.into_iter().flatten().collect())
     }
@@ -357,11 +350,12 @@ impl VolumeStore<'_> {
         Ok(listed.iter().filter_map(|it| Some((id(&it.name)?, it.size))).collect())
     }
 
-    /// Reads a whole object, and fails unless it is as a manifest records it.
-    pub fn check_object(&self, id: ObjectId, expected: &Object) -> Result<()> {
-        let name = self.object_name(id);
-        let is_sound = crypto::hash(&self.storage().get(&name)?) == expected.hash;
-        if is_sound { Ok(()) } else { Err(Error::Damaged(name)) }
+    /// Reads a whole object, and tells whether it is as a manifest records it.
+    pub fn is_sound(&self, id: ObjectId, expected: &Object) -> Result<bool> {
+        match self.storage().get(&self.object_name(id)) {
+            Err(error) if error.is_unusable() => Ok(false),
+            bytes => Ok(crypto::hash(&bytes?) == expected.hash),
+        }
     }
 }
 
@@ -408,5 +402,7 @@ fn golden() {
         .postcard::<crate::Addenda>("addenda")
         .postcard::<crate::manifest::Seen>("seen")
         .postcard::<emberfs_types::Removal>("removal")
+        .postcard::<crate::manifest::Upkeep>("upkeep")
+        .postcard::<crate::check::Ledger>("ledger")
         .check();
 }

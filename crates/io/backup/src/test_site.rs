@@ -91,6 +91,7 @@ impl Site {
         let origin = Origin { cluster, node: NodeId(1), volume, path, ancestors: vec![] };
         let mut options = BackupOptions {
             full: false,
+            quick: false,
             same_history_only: true,
             accepted_losses: &self.losses,
             run: 0,

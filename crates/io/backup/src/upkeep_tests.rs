@@ -25,7 +25,7 @@ impl Site {
     }
 
     fn keep_last(&self, last: usize) -> Pruned {
-        self.repository.prune_volume("/", Retention { last, daily: 0, monthly: 0 }).unwrap()
+        self.repository.prune_volume("/", Retention::only_last(last)).unwrap()
     }
 
     fn bad_backups(&self) -> Vec<BackupId> {

@@ -63,6 +63,7 @@ fn a_lost_row_costs_a_backup_only_its_neighbours_and_no_restore_hides_the_loss()
                 Origin { cluster, node: NodeId(1), volume: VOLUME, path, ancestors: vec![] };
             let options = BackupOptions {
                 full: false,
+                quick: false,
                 same_history_only: true,
                 accepted_losses: &[],
                 run: 0,
@@ -122,6 +123,7 @@ fn prune_keeps_the_last_backup_of_a_file_although_a_later_one_lacks_no_more_byte
         let origin = Origin { cluster, node: NodeId(1), volume: VOLUME, path, ancestors: vec![] };
         let options = BackupOptions {
             full: true,
+            quick: false,
             same_history_only: false,
             accepted_losses: &[],
             run: 0,
@@ -137,7 +139,8 @@ fn prune_keeps_the_last_backup_of_a_file_although_a_later_one_lacks_no_more_byte
         let users_in_any_backup = || {
             let mut users = BTreeSet::new();
             for backup in repository.list(b"/").unwrap() {
-                let plan = repository.plan_restore(b"/", Some(backup.unwrap().id.time())).unwrap();
+                let plan =
+                    repository.plan_restore(b"/", Some(backup.unwrap().0.id.time())).unwrap();
                 let options =
                     RestoreOptions { keep_going: Some(|_, _| {}), ..RestoreOptions::default() };
                 let into = tempfile::tempdir().unwrap();
@@ -148,7 +151,7 @@ fn prune_keeps_the_last_backup_of_a_file_although_a_later_one_lacks_no_more_byte
             users
         };
         let before = users_in_any_backup();
-        let pruned = repository.prune_volume("/", Retention { last: 1, daily: 0, monthly: 0 });
+        let pruned = repository.prune_volume("/", Retention::only_last(1));
         assert_eq!(users_in_any_backup(), before, "{pair:?}");
         assert!(pair[0] != pair[1] || pruned.unwrap().kept.len() == 1, "{pair:?} is not pruned");
     }

@@ -38,6 +38,7 @@ fn a_stalled_backup_does_not_make_a_new_volume_look_removed() {
         let origin = Origin { cluster, node: NodeId(1), volume, path, ancestors: vec![] };
         let options = BackupOptions {
             full: false,
+            quick: false,
             same_history_only: true,
             accepted_losses: &[],
             run: 0,
@@ -82,6 +83,7 @@ fn a_snapshot_may_lack_a_new_volume_only_within_the_margin() {
         };
         let current = BackupOptions {
             full: false,
+            quick: false,
             same_history_only: true,
             accepted_losses: &[],
             run: 0,

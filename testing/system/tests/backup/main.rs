@@ -1,6 +1,7 @@
 //! Backups and restores, through the `emberfs` command and on real clusters.
 
 mod bad_input;
+mod checking;
 mod contents;
 mod drill;
 mod erase;

@@ -11,7 +11,7 @@ use emberfs_system::EMBERFS;
 
 use crate::{Repo, builder, healthy, json_of, number, text};
 
-fn metrics(cluster: &Cluster, node: u32) -> String {
+pub fn metrics(cluster: &Cluster, node: u32) -> String {
     let mut stream = TcpStream::connect(cluster.http(node).unwrap()).unwrap();
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     let mut page = String::new();

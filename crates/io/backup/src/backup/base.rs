@@ -1,22 +1,23 @@
 //! Decides what a backup takes over from its parent.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use emberfs_store::View;
 use emberfs_types::InodeId;
 
+use super::Backup;
 use super::changes::{self, Unvisited};
-use super::{Backup, scrub};
-use crate::Result;
 use crate::index::{self, Index};
-use crate::manifest::{BackupId, Manifest, Object, ObjectId, Seen};
+use crate::manifest::{BackupId, Manifest, Object, ObjectId, Seen, Upkeep};
 use crate::repository::VolumeStore;
+use crate::{Result, check};
 
 pub struct Base<'a> {
     pub index: Index<'a>,
     /// How many of its runs the new one lies on. The others are merged into that.
     pub kept_runs: usize,
-    /// The parent's objects that have just been read, and are whole.
+    /// The parent's objects that are not known to be damaged.
     pub sound: BTreeMap<ObjectId, Object>,
     /// Those that a visited file may go on using. Whatever it needs of the others is uploaded again from
     /// the snapshot. That replaces lost packs, and lets `prune` delete packs without having to rewrite them.
@@ -26,6 +27,8 @@ pub struct Base<'a> {
     /// What is known of the others.
     pub unvisited: Unvisited,
     pub seen: Seen,
+    /// Its `marked` has only directories that are not to be visited.
+    pub upkeep: Upkeep,
 }
 
 impl<'a> Base<'a> {
@@ -33,7 +36,8 @@ impl<'a> Base<'a> {
     pub fn empty(volume: &VolumeStore<'a>) -> Self {
         let index = Index::for_scans(volume.clone(), Vec::new());
         let (kept_runs, sound, reusable, chosen, unvisited, seen) = Default::default();
-        Self { index, kept_runs, sound, reusable, chosen, unvisited, seen }
+        let upkeep = Upkeep { marked: Some(BTreeSet::new()), ..Upkeep::default() };
+        Self { index, kept_runs, sound, reusable, chosen, unvisited, seen, upkeep }
     }
 
     /// With `purges`, the backup `id` shares no object that has dead bytes.
@@ -44,8 +48,7 @@ impl<'a> Base<'a> {
         purges: bool,
     ) -> Result<Self> {
         let (volume, summary) = (backup.volume, &parent.summary);
-        let mut sound = parent.objects.clone();
-        scrub::drop_damaged(volume, &mut sound, backup.options.bytes_per_second)?;
+        let sound = sound_objects(backup, parent)?;
         // The parent's own packs hold its part of the trash, which dies with this backup.
         let is_reusable = |&(id, it): &(&ObjectId, &Object)| {
             if purges { it.live == it.size && id.backup != summary.id } else { !it.is_sparse() }
@@ -57,6 +60,11 @@ impl<'a> Base<'a> {
             sound,
             ..Self::empty(volume)
         };
+        if backup.options.quick {
+            let repairs = base.sound.len() < parent.objects.len();
+            base.upkeep.last_thorough = Some(summary.last_thorough());
+            base.upkeep.last_repair = repairs.then_some(id).or(summary.addenda.upkeep.last_repair);
+        }
         if base.kept_runs > 0
             && summary.origin.is_like(backup.origin)
             && !changes::is_whole_scan_due(parent, &base.sound, id)
@@ -71,9 +79,28 @@ impl<'a> Base<'a> {
             if chosen.len() <= changes::INODES_MAX {
                 let Seen { last_whole_scan, last_change, .. } = parent.seen;
                 base.seen = Seen { last_whole_scan, last_change, ..Seen::default() };
+                base.upkeep.marked = summary.addenda.upkeep.marked.as_ref().map(|it| it - &chosen);
                 (base.unvisited, base.chosen) = (Unvisited::all_of(parent), Some(chosen));
             }
         }
         Ok(base)
     }
+}
+
+/// A quick backup goes by the ledger, and a thorough one reads them all.
+fn sound_objects<V>(
+    backup: &Backup<'_, V>,
+    parent: &Manifest,
+) -> Result<BTreeMap<ObjectId, Object>> {
+    let (Backup { volume, options, .. }, mut objects) = (backup, parent.objects.clone());
+    if options.quick {
+        let ledger = volume.ledger()?;
+        objects.retain(|&id, _| !ledger.is_damaged(id));
+    } else {
+        let rate = options.bytes_per_second;
+        let findings = check::read_objects(volume, objects.clone(), rate, Duration::MAX)?;
+        volume.note_reads(&findings, parent.summary.id, false)?;
+        objects.retain(|id, _| findings[id]);
+    }
+    Ok(objects)
 }

@@ -4,7 +4,7 @@
 //! tombstone. The rest are gathered in batches. A thread for each batch reads its data, and uploads
 //! that as one pack. Only so many batches exist at a time, which bounds the memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::{self, Scope, ScopedJoinHandle};
@@ -14,9 +14,10 @@ use emberfs_store::{DataRange, View, VolumeSnapshot};
 use emberfs_types::{Damage, InodeId};
 
 use super::{BackupOptions, Progress};
-use crate::index::{Cursor, Extent, Key, Row, Run, RunWriter, Value};
+use crate::index::{Cursor, Extent, Key, Part, Row, Run, RunWriter, Value};
 use crate::manifest::{BackupId, Object, ObjectId};
 use crate::repository::VolumeStore;
+use crate::restore::is_marker_name;
 use crate::{Result, crypto};
 
 const BATCH_BYTES: u64 = 8 << 20;
@@ -24,6 +25,8 @@ const BATCH_ROWS: usize = 32 << 10;
 const BATCHES_IN_FLIGHT: usize = 6;
 /// How far the reading may run ahead of its rate before it sleeps.
 const BURST: Duration = Duration::from_millis(5);
+/// Any user can give files a marker's name. A manifest lists at most so many directories that have one.
+pub const MARKED_MAX: usize = 1024;
 
 enum Pending {
     Ready(Value),
@@ -49,6 +52,8 @@ pub struct Uploaded {
     pub run: Run,
     pub objects: BTreeMap<ObjectId, Object>,
     pub reused: BTreeMap<ObjectId, u64>,
+    /// The visited directories that have the name of a restore's marker, or more than [`MARKED_MAX`] of them.
+    pub marked: BTreeSet<InodeId>,
 }
 
 pub struct Uploader<'scope, 'a, V> {
@@ -63,6 +68,7 @@ pub struct Uploader<'scope, 'a, V> {
     run: RunWriter<'a>,
     packs: BTreeMap<ObjectId, Object>,
     reused: BTreeMap<ObjectId, u64>,
+    marked: BTreeSet<InodeId>,
     /// When the bytes read so far will have been paid for.
     paid_until: Instant,
 }
@@ -80,6 +86,7 @@ impl<'scope, 'a, V: View + Sync> Uploader<'scope, 'a, V> {
             run: RunWriter::new(job.volume, job.id),
             packs: BTreeMap::new(),
             reused: BTreeMap::new(),
+            marked: BTreeSet::new(),
             paid_until: Instant::now(),
         }
     }
@@ -95,6 +102,11 @@ impl<'scope, 'a, V: View + Sync> Uploader<'scope, 'a, V> {
                 self.job.progress.bytes.fetch_add(extent.len.into(), Relaxed);
             }
             Value::Entry { .. } | Value::Tombstone | Value::Unreadable => {}
+        }
+        if matches!(&key.part, Part::Entry(it) if is_marker_name(it.as_os_str()))
+            && self.marked.len() <= MARKED_MAX
+        {
+            self.marked.insert(key.inode);
         }
         if self.advance_base(&key)? == Some(value) {
             return Ok(());
@@ -136,7 +148,7 @@ impl<'scope, 'a, V: View + Sync> Uploader<'scope, 'a, V> {
         self.finish_batches(0)?;
         let (run, tables) = self.run.finish()?;
         self.packs.extend(tables);
-        Ok(Uploaded { run, objects: self.packs, reused: self.reused })
+        Ok(Uploaded { run, objects: self.packs, reused: self.reused, marked: self.marked })
     }
 
     /// Deletes the base's rows before `key`, and returns its value for that key.

@@ -16,23 +16,17 @@
 mod tests;
 
 use std::collections::BTreeSet;
-use std::thread;
-use std::time::Duration;
 
 use crate::backup::Lock;
 use crate::manifest::{BackupId, Summary};
 use crate::names::is_prefix;
 use crate::repository::VolumeStore;
-use crate::storage::Storage;
+use crate::storage::{Storage, WRITES_MAX, back_off};
 use crate::{Error, Repository, Result, parallel};
 
 /// The catalog of the volumes' prefixes.
 pub const VOLUMES: &str = "catalogs/volumes";
 const DONE: &str = "done/";
-/// How often a backup writes a catalog that others keep replacing.
-const WRITES_MAX: u32 = 32;
-/// The longest pause after the first write that another has beaten.
-const BACKOFF: Duration = Duration::from_millis(10);
 
 /// A catalog is lines of text. They are parts of objects' names, so they need no encryption.
 type Lines = BTreeSet<String>;
@@ -71,10 +65,10 @@ fn update(storage: &Storage, name: &str, wanted: impl Fn(&Lines) -> Result<Lines
             return Ok(());
         }
         if !storage.put_if(name, seen, text(wanted))? {
-            thread::sleep((BACKOFF * attempt * attempt).mul_f64(rand::random()));
+            back_off(attempt);
         }
     }
-    Err(Error::Refused(format!("the repository does not give back what is written to {name}")))
+    Err(Error::Unwritable(name.into()))
 }
 
 impl Repository {

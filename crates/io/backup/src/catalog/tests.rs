@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use crate::storage::Listed;
 use crate::{Access, BackupId, BackupOptions, Origin, Progress, Repository, Retention, Secret};
 
-const KEEP: Retention = Retention { last: 3, daily: 0, monthly: 0 };
+const KEEP: Retention = Retention::only_last(3);
 
 /// With seed 0, every listing is empty.
 fn spoil_listings(repository: &mut Repository, seed: u64) {
@@ -61,6 +61,7 @@ fn back_up(
     };
     let options = BackupOptions {
         full: false,
+        quick: false,
         same_history_only: true,
         accepted_losses: &[],
         run: 0,

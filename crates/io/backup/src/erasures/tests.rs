@@ -68,7 +68,7 @@ impl Site {
     }
 
     fn prune(&self) {
-        self.repository.prune_volume("/", Retention { last: 1, daily: 0, monthly: 0 }).unwrap();
+        self.repository.prune_volume("/", Retention::only_last(1)).unwrap();
     }
 
     fn remains(&self) -> Remains {

@@ -1,7 +1,9 @@
 //! The rows of an index. They are sorted by inode, and an inode's attributes come before its
 //! directory entries or its extents. A part of a file without an extent is a hole.
 
+use std::ffi::OsStr;
 use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
 
 use emberfs_types::{Cookie, Index, Inode, InodeId, Kind, Name, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -48,6 +50,12 @@ impl Key {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "Name", into = "Name")]
 pub struct EntryName(Cookie, Name);
+
+impl EntryName {
+    pub fn as_os_str(&self) -> &OsStr {
+        OsStr::from_bytes(self.1.as_bytes())
+    }
+}
 
 impl From<Name> for EntryName {
     fn from(name: Name) -> Self {

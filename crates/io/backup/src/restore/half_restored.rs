@@ -27,8 +27,11 @@ pub struct Unfinished {
     pub stops_restore: bool,
 }
 
-/// The half-restored directories of a backup. This reads its whole index.
+/// The half-restored directories of a backup. This reads its whole index, unless the manifest rules them out.
 pub fn half_restored_in(repository: &Repository, backup: &Summary) -> Result<BTreeSet<PathBuf>> {
+    if backup.addenda.upkeep.marked.as_ref().is_some_and(BTreeSet::is_empty) {
+        return Ok(BTreeSet::new());
+    }
     let (index, mut files) = (repository.index(backup)?, Vec::new());
     for_each_entry(&index, |dir, name, inode, is_directory| {
         if !is_directory && is_name(OsStr::from_bytes(name.as_bytes())) {

@@ -45,6 +45,10 @@ const UPLOAD_SECONDS_MIN: u64 = 30;
 const UPLOAD_SECONDS_MAX: u64 = 480;
 /// How many ranged reads one call has in flight.
 const CONCURRENT_READS: usize = 8;
+/// How often a writer tries to change an object that others keep replacing.
+pub const WRITES_MAX: u32 = 32;
+/// The longest pause after the first write that another has beaten.
+const WRITE_BACKOFF: Duration = Duration::from_millis(10);
 
 type Answer<T> = object_store::Result<T>;
 
@@ -367,6 +371,11 @@ impl Drop for Storage {
             runtime.shutdown_background();
         }
     }
+}
+
+/// Pauses after a [`Storage::put_if`] that another writer has beaten.
+pub fn back_off(attempt: u32) {
+    std::thread::sleep((WRITE_BACKOFF * attempt * attempt).mul_f64(rand::random()));
 }
 
 /// Lists a repository in a directory. The client's own listing leaves out a file whose `stat` fails.
