@@ -48,7 +48,7 @@ impl<'a> Base<'a> {
         purges: bool,
     ) -> Result<Self> {
         let (volume, summary) = (backup.volume, &parent.summary);
-        let sound = sound_objects(backup, parent)?;
+        let (sound, is_quick) = sound_objects(backup, id, parent)?;
         // The parent's own packs hold its part of the trash, which dies with this backup.
         let is_reusable = |&(id, it): &(&ObjectId, &Object)| {
             if purges { it.live == it.size && id.backup != summary.id } else { !it.is_sparse() }
@@ -60,7 +60,7 @@ impl<'a> Base<'a> {
             sound,
             ..Self::empty(volume)
         };
-        if backup.options.quick {
+        if is_quick {
             let repairs = base.sound.len() < parent.objects.len();
             base.upkeep.last_thorough = Some(summary.last_thorough());
             base.upkeep.last_repair = repairs.then_some(id).or(summary.addenda.upkeep.last_repair);
@@ -87,20 +87,28 @@ impl<'a> Base<'a> {
     }
 }
 
-/// A quick backup goes by the ledger, and a thorough one reads them all.
+/// Also returns whether the backup is quick, and so goes by the ledger. A thorough one reads them all.
 fn sound_objects<V>(
     backup: &Backup<'_, V>,
+    id: BackupId,
     parent: &Manifest,
-) -> Result<BTreeMap<ObjectId, Object>> {
+) -> Result<(BTreeMap<ObjectId, Object>, bool)> {
     let (Backup { volume, options, .. }, mut objects) = (backup, parent.objects.clone());
-    if options.quick {
-        let ledger = volume.ledger()?;
+    let warn = |error: &_| {
+        tracing::warn!(
+            path = backup.origin.path,
+            "the ledger of checks cannot be written: {error}"
+        );
+    };
+    if options.quick
+        && let Ok(ledger) = volume.update_ledger(|it| it.last_quick = Some(id)).inspect_err(warn)
+    {
         objects.retain(|&id, _| !ledger.is_damaged(id));
-    } else {
-        let rate = options.bytes_per_second;
-        let findings = check::read_objects(volume, objects.clone(), rate, Duration::MAX)?;
-        volume.note_reads(&findings, parent.summary.id, false)?;
-        objects.retain(|id, _| findings[id]);
+        return Ok((objects, true));
     }
-    Ok(objects)
+    let (rate, is_sound) = (options.bytes_per_second, |id, object: &_| volume.is_sound(id, object));
+    let findings = check::read_objects(volume, objects.clone(), rate, Duration::MAX, is_sound)?;
+    _ = volume.note_reads(&findings, parent.summary.id, false).inspect_err(warn);
+    objects.retain(|id, _| findings[id]);
+    Ok((objects, false))
 }

@@ -26,6 +26,8 @@ const SALT_LEN: usize = 64;
 pub struct Ledger {
     /// The backup whose objects the check is reading, or has read last.
     pub target: Option<BackupId>,
+    /// The last backup that meant to be quick. It enters itself only to see that the ledger can be written.
+    pub last_quick: Option<BackupId>,
     reads: BTreeMap<ObjectId, Read>,
 }
 
@@ -88,6 +90,7 @@ impl VolumeStore<'_> {
     pub fn ledger(&self) -> Result<Ledger> {
         match self.storage().get(&self.ledger_name()) {
             Err(error) if error.is_unusable() => Ok(Ledger::default()),
+            Err(Error::Storage { is_denied: true, .. }) => Ok(Ledger::default()),
             bytes => Ok(self.open_ledger(&bytes?)),
         }
     }
@@ -106,6 +109,8 @@ impl VolumeStore<'_> {
             change(&mut ledger);
             if is_faulty {
                 storage.put(&name, self.seal_ledger(&ledger))?;
+                // Only what can be read again counts as written.
+                storage.get(&name)?;
             } else if ledger != stored && !storage.put_if(&name, seen, self.seal_ledger(&ledger))? {
                 back_off(attempt);
                 continue;

@@ -4,7 +4,8 @@
 //! *thorough* backup therefore reads all the objects that it uses again. A *quick* one reads none, and leaves that
 //! to the check, which takes the newest backup as its target and reads that one's objects in a random order.
 //! Whoever reads an object enters the outcome in the [ledger]. So any node can resume the check, and no backup
-//! uses an object that is known to be damaged.
+//! uses an object that is known to be damaged. A backup that cannot write to the ledger is thorough, since the check
+//! could not tell it anything.
 //!
 //! A backup is *checked whole* if each of its objects has been written by it, or found sound since it began.
 
@@ -120,7 +121,11 @@ impl Repository {
         }
         let has_read = !left.is_empty();
         if has_read {
-            let findings = read_objects(&volume, left, options.bytes_per_second, options.turn)?;
+            // An object that the store refuses, as after a lifecycle rule has archived it, is of no use to a restore.
+            // If the whole store is at fault, the ledger cannot be written either.
+            let is_sound = |id, object: &_| Ok(volume.is_sound(id, object).unwrap_or(false));
+            let findings =
+                read_objects(&volume, left, options.bytes_per_second, options.turn, is_sound)?;
             ledger = volume.update_ledger(|it| it.note(&findings, id))?;
         }
         Ok(Some(Turn { latest: latest(&ledger, &newest), has_read }))

@@ -12,12 +12,13 @@ use crate::{Result, parallel};
 /// How often a read that waits for its time looks whether the work has been cancelled.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 
-/// Reads the objects in this order. It begins no read after `limit`, except the first.
+/// Judges the objects in this order. It begins no read after `limit`, except the first.
 pub fn read_objects(
     volume: &VolumeStore<'_>,
     objects: impl IntoIterator<Item = (ObjectId, Object)>,
     bytes_per_second: u64,
     limit: Duration,
+    is_sound: impl Fn(ObjectId, &Object) -> Result<bool> + Sync,
 ) -> Result<Findings> {
     let began = Instant::now();
     let reads = objects.into_iter().scan(Duration::ZERO, |next, (id, object)| {
@@ -34,7 +35,7 @@ pub fn read_objects(
             thread::sleep(left.min(CHECK_EVERY));
             volume.storage().check_cancelled()?;
         }
-        let is_sound = volume.is_sound(id, &object)?;
+        let is_sound = is_sound(id, &object)?;
         if !is_sound {
             tracing::warn!(object = volume.object_name(id), "the object is missing or damaged");
         }

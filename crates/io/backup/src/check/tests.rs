@@ -166,6 +166,30 @@ fn a_ledger_that_is_lost_damaged_or_unreadable_only_costs_a_new_check() {
         assert_eq!(site.finish_check(STEPWISE), turns);
     }
     site.repository.storage.faulty = vec![name];
+    let backup = site.quick();
+    assert!(site.checked(&backup).is_whole());
+}
+
+#[test]
+fn an_object_that_the_store_refuses_is_replaced_like_a_damaged_one() {
+    let mut site = Site::with_packs();
+    let path = site.dir.path().join(site.repository.volume(b"/").object_name(site.packs()[0]));
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let spoilt = site.quick();
+    site.finish_check(STEPWISE);
+    assert_eq!(site.checked(&spoilt).damaged_objects, 1);
+    let repaired = site.quick();
+    site.finish_check(STEPWISE);
+    assert!(site.checked(&repaired).is_whole());
+}
+
+#[test]
+fn a_backup_that_cannot_write_the_ledger_reads_everything_and_replaces_damage() {
+    let mut site = Site::with_packs();
+    fs::write(site.dir.path().join("checks"), "no directory").unwrap();
+    let pack = site.packs()[0];
+    site.spoil(pack);
     site.quick();
-    site.repository.check("/", STEPWISE).unwrap();
+    assert!(!site.packs().contains(&pack) && site.is_newest_good());
 }
