@@ -139,6 +139,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Running beside only the last release](one-release-back.md)
 - [The trash, and sets of backups](trash.md)
 - [A backup visits what changed](logged-backups.md)
+- [Quick backups, and the check as a job of its own](quick-backups.md)
 - [Splicing a damaged index](splicing.md)
 - [Erasing a user](erasure.md)
 - [Settings, `du`, and the speed of a restore](operators-day.md)

@@ -21,3 +21,5 @@ Each backup downloads the volume's compressed size, at `rate_mb`, and holds its 
 ## Test
 
 `a_backup_uses_no_damaged_pack_wherever_in_a_large_volume_that_is`. It replaces four tests of the turns and the reports.
+
+Since then [the check has become a job of its own](../quick-backups.md), at the same rate.
