@@ -98,6 +98,11 @@ fn first_after_gap<'a>(
     last: &[u8],
     seek: impl Fn(&[u8]) -> DBRawIterator<'a>,
 ) -> Result<Option<Vec<u8>>, OpenError> {
+    // A table of level 0 that cannot be opened fails every seek, and each one would try to open it again.
+    let errors = [&[last, &[0]].concat()[..], &[u8::MAX; KEY_BYTES]].map(|key| seek(key).status());
+    if errors[0] == errors[1] && has_failed(&seek(&[u8::MAX; KEY_BYTES]))? {
+        return Ok(None);
+    }
     let next_block = |key: &Vec<u8>| end_of_failure(key, |key| seek(key).status().err());
     let next_blocks = std::iter::successors(next_block(&[last, &[0]].concat()), next_block);
     // These go further and further beyond `last`, and can pass over a second place of damage.
@@ -196,4 +201,29 @@ fn bad_blocks_cost_only_their_own_rows() {
         assert!(!gaps.is_empty());
         assert_eq!(sound.len(), 0, "seed {seed} has lost sound rows");
     }
+}
+
+#[test]
+fn a_table_that_cannot_be_opened_is_tried_only_a_few_times() {
+    let dir = tempfile::tempdir().unwrap();
+    let index = DB::open_default(&dir).unwrap();
+    index.put(b"key", b"value").and_then(|()| index.flush()).unwrap();
+    let table = dir.path().join(&index.live_files().unwrap()[0].name[1..]);
+    drop(index);
+    std::fs::write(&table, vec![0; table.metadata().unwrap().len() as usize]).unwrap();
+
+    let mut options = rocksdb::Options::default();
+    options.set_paranoid_checks(false);
+    options.set_max_open_files(64);
+    let index = DB::open_for_read_only(&options, &dir, false).unwrap();
+    let seeks = std::cell::Cell::new(0);
+    let seek = |key: &[u8]| {
+        seeks.set(seeks.get() + 1);
+        let mut rows = index.raw_iterator();
+        rows.seek(key);
+        rows
+    };
+    assert!(has_failed(&seek(b"a")).unwrap());
+    assert_eq!(first_after_gap(b"a", seek).unwrap(), None);
+    assert!(seeks.get() < 10, "{} seeks", seeks.get());
 }
