@@ -80,6 +80,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Counting the commits and round trips of everyday operations](operations.md)
 - [One lock for each lazy file](lazy-file-locks.md)
 - [One configuration of the mount](one-configuration.md)
+- [Linux 6.12 as the floor](linux-6.12.md)
 - [Refusing mappings](refusing-mappings.md)
 
 ## Sharing files
@@ -763,6 +764,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [ST5. A primary with a full disk neither repaired a block nor handed over](bugs/st5-full-primary-keeps-its-damage.md)
 - [J4. The library missed the threads of `SIGEV_THREAD`](bugs/j4-threads-of-notifications.md)
 - [RC1, RC4. A damaged inode or directory kept a node down, or without its copies](bugs/rc1-damaged-metadata.md)
+- [RC1c. A salvage opened a dead table thousands of times](bugs/rc1c-dead-table-reopened.md)
 - [RC3. A flipped bit on one disk was written into the map](bugs/rc3-flipped-bit-reaches-the-map.md)
 - [CO3. The wait of the library's probe was not counted](bugs/co3-probe-is-not-counted.md)
 - [CO7. A freeze of the local daemon was not counted](bugs/co7-freeze-is-not-counted.md)

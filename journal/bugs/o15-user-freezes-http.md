@@ -27,7 +27,7 @@ case O15 passes. `releases_are_compared_by_their_numbers` has the refusal.
 
 ## Cost
 
-A server with Linux 6.9 to 6.15 needs a newer kernel.
+A server with Linux 6.9 to 6.15 needed a newer kernel, until [a later design](../linux-6.12.md).
 
 ## Attack
 

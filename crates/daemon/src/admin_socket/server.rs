@@ -5,15 +5,12 @@
 //! that waits for a commit or for the map does not delay later ones.
 
 use std::collections::VecDeque;
-use std::fs;
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::fd::AsFd;
-use std::os::unix::fs::PermissionsExt;
-use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 use std::sync::mpsc::{Receiver, TryRecvError};
 
 use emberfs_admin::{Outcome, Request, Verdict, line};
+use emberfs_shm::public_socket::{Connection, Listener};
 use rustix::event::{PollFd, PollFlags};
 use rustix::net::sockopt::socket_peercred;
 
@@ -25,13 +22,13 @@ const CLIENTS_MAX: usize = 512;
 const REQUEST_MAX: u64 = 64 << 10;
 
 pub struct Server {
-    listener: UnixListener,
+    listener: Listener,
     clients: VecDeque<Client>,
     audit: Audit,
 }
 
 struct Client {
-    stream: UnixStream,
+    stream: Connection,
     /// Whether it is root or the node's own user.
     is_trusted: bool,
     request: Vec<u8>,
@@ -61,11 +58,8 @@ impl From<Outcome> for Progress {
 impl Server {
     /// Listens at `path`, in a directory that this node has claimed.
     pub fn bind(path: &Path) -> Result<Self, Error> {
-        _ = fs::remove_file(path);
-        let listener = UnixListener::bind(path).map_err(Error::file(path))?;
-        listener.set_nonblocking(true)?;
-        _ = emberfs_shm::fd_passing::refuse_descriptors(listener.as_fd());
-        fs::set_permissions(path, PermissionsExt::from_mode(0o666)).map_err(Error::file(path))?;
+        let listener = Listener::bind(path).map_err(Error::file(path))?;
+        listener.set_nonblocking()?;
         Ok(Self { listener, clients: VecDeque::new(), audit: Audit::default() })
     }
 
@@ -86,8 +80,8 @@ impl Server {
 
     /// Does whatever can be done without waiting.
     pub fn serve<P: Into<Progress>>(&mut self, mut handle: impl FnMut(Request) -> P) {
-        if let Ok((stream, _)) = self.listener.accept()
-            && stream.set_nonblocking(true).is_ok()
+        if let Ok(stream) = self.listener.accept()
+            && stream.set_nonblocking().is_ok()
         {
             if self.clients.len() == CLIENTS_MAX {
                 let ordinary = self.clients.iter().position(|client| !client.is_trusted);
@@ -139,7 +133,7 @@ impl Client {
         while let Stage::Answered(response) = &mut self.stage
             && !response.is_empty()
         {
-            let sent = self.stream.write(response.as_slices().0)?;
+            let sent = (&self.stream).write(response.as_slices().0)?;
             response.drain(..sent);
         }
         Ok(())
@@ -175,6 +169,8 @@ fn answered(verdict: &Verdict) -> io::Result<Stage> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::net::UnixStream;
+
     use super::*;
     use emberfs_admin::Response;
     use emberfs_types::NodeId;

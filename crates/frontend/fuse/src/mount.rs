@@ -201,6 +201,12 @@ fn is_fuse_root(path: &Path) -> io::Result<bool> {
         && path.metadata()?.dev() != path.join("..").metadata()?.dev())
 }
 
+/// Fails if this kernel's FUSE cannot serve a node. Nothing becomes visible.
+pub fn check_fuse() -> io::Result<()> {
+    let (device, _detached) = create("fuse", "probe", false)?;
+    handshake(&Device::new(device)?, FEATURES).map(drop)
+}
+
 /// Answers `FUSE_INIT`. Returns those of the `wanted` features that the kernel has.
 fn handshake(device: &Device, wanted: u64) -> io::Result<u64> {
     let mut buffer = Device::buffer();
@@ -209,7 +215,9 @@ fn handshake(device: &Device, wanted: u64) -> io::Result<u64> {
     let (header, mut args) = request.ok_or(io::ErrorKind::UnexpectedEof)?;
     let offer: abi::InitIn = args.take()?;
     if header.opcode != opcode::INIT || offer.major != abi::MAJOR || offer.minor < abi::MINOR {
-        return Err(io::Error::other("this kernel's FUSE is older than that of Linux 6.9"));
+        return Err(io::Error::other(
+            "this kernel's FUSE cannot resend requests: install Linux 6.12 or later",
+        ));
     }
     let offered = u64::from(offer.flags) | u64::from(args.take::<u32>()?) << 32;
 

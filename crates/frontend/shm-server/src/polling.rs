@@ -7,23 +7,20 @@
 //! A slow sweep visits every channel. It finds the records whose bells were lost, and takes back what a
 //! channel has stopped using.
 
-use std::fs;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::os::unix::net::UnixDatagram;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use emberfs_shm::{Bell, Doorbell};
 use emberfs_types::{Instant, ShardId, WAIT_MAX};
+use rustix::net::{RecvFlags, recv};
 
 use crate::Server;
 use crate::channel::{Channel, ChannelId};
-use crate::registrar::protect;
+use crate::wakers::Wakers;
 
-/// The name of the socket that wakes the first shard.
-const SOCKET: &str = "wake.sock";
 /// The most bells that a turn takes from the bitmap, and from the socket.
 const BELLS_PER_TURN: usize = 64;
 
@@ -45,7 +42,7 @@ const UNUSED_AFTER: Duration = Duration::from_secs(10);
 
 pub struct Polling {
     doorbell: Doorbell,
-    socket: UnixDatagram,
+    socket: OwnedFd,
     /// The channels whose logs are polled.
     pub awake: Vec<ChannelId>,
     by_bell: Vec<Option<ChannelId>>,
@@ -55,16 +52,12 @@ pub struct Polling {
 }
 
 impl Polling {
-    /// Also gives the doorbell's file and the path of its socket.
-    pub fn new(runtime_dir: &Path, shard: ShardId) -> io::Result<(Self, OwnedFd, PathBuf)> {
-        let path = runtime_dir.join([SOCKET, shard.suffix()].concat());
-        _ = fs::remove_file(&path);
-        let (socket, (doorbell, file)) = (UnixDatagram::bind(&path)?, Doorbell::new()?);
-        socket.set_nonblocking(true)?;
-        // Processes get sockets that are connected already.
-        protect(socket.as_fd(), &path, 0o600)?;
+    /// Also gives the doorbell's file, and the maker of the sockets that wake the shard.
+    pub fn new(runtime_dir: &Path, shard: ShardId) -> io::Result<(Self, OwnedFd, Wakers)> {
+        let ((wakers, socket), (doorbell, file)) =
+            (Wakers::new(runtime_dir, shard)?, Doorbell::new()?);
         let (awake, by_bell, rest_at, sweep) = Default::default();
-        Ok((Self { doorbell, socket, awake, by_bell, rest_at, sweep }, file, path))
+        Ok((Self { doorbell, socket, awake, by_bell, rest_at, sweep }, file, wakers))
     }
 
     pub fn is_ringing(&self) -> bool {
@@ -90,9 +83,11 @@ impl AsFd for Server {
 impl Server {
     /// Takes the bells that processes have rung through their sockets.
     pub fn handle_sockets(&mut self) {
-        let mut datagram = [0; _];
+        let mut datagram = [0; 2];
         for _ in 0..BELLS_PER_TURN {
-            let Ok(_) = self.polling.socket.recv(&mut datagram) else { return };
+            let Ok(_) = recv(&self.polling.socket, &mut datagram, RecvFlags::DONTWAIT) else {
+                return;
+            };
             self.answer_bell(Bell::from_datagram(datagram));
         }
     }

@@ -3,27 +3,26 @@
 //! Making a channel takes many system calls, so no engine thread does it. The shard is sent a channel
 //! before its process is, and so knows it by the time of the process's first record or probe.
 
-use std::fs::{self, Permissions};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::os::unix::fs::PermissionsExt;
-use std::os::unix::net::{UnixDatagram, UnixListener};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use emberfs_host::{FailStop, Processes};
+use emberfs_shm::public_socket::Listener;
 use emberfs_shm::{ChannelFiles, Handshake, SOCKET, fd_passing};
 use emberfs_types::{ProcessId, ShardId, Version};
 use rustix::net::{RecvFlags, Shutdown, recv, shutdown};
-use tracing::{debug, warn};
+use tracing::debug;
 
 use crate::channel::Channel;
 use crate::credentials::Host;
 use crate::logs::LogFactory;
 use crate::shares::{Shares, Tenant};
 use crate::status::program_name;
+use crate::wakers::Wakers;
 use crate::{Fallback, NodeWide, sys};
 
 /// Accepting one user's processes may take `1 / TIME_SHARE` of a registrar's time.
@@ -40,14 +39,13 @@ pub struct Registrar {
     pub fail_stop: FailStop,
     pub control: OwnedFd,
     pub doorbell: OwnedFd,
-    /// The path of the socket that wakes the shard.
-    pub waker: PathBuf,
+    pub wakers: Wakers,
 }
 
 /// The shard's end. Dropping it ends the thread.
 pub struct Arrivals {
     channels: mpsc::Receiver<Box<Channel>>,
-    listener: Option<Arc<UnixListener>>,
+    listener: Option<Arc<Listener>>,
 }
 
 impl Arrivals {
@@ -73,30 +71,19 @@ impl Drop for Arrivals {
     }
 }
 
-/// Lets nobody send a descriptor to the socket at `path`, and lets `mode` say who may reach it.
-pub fn protect(socket: BorrowedFd, path: &Path, mode: u32) -> io::Result<()> {
-    if let Err(error) = fd_passing::refuse_descriptors(socket) {
-        let path = path.display();
-        warn!("before Linux 6.16, whoever can reach {path} can stall the node: {error}");
-    }
-    fs::set_permissions(path, Permissions::from_mode(mode))
-}
-
 impl Registrar {
     pub fn start(self, runtime_dir: &Path) -> io::Result<Arrivals> {
         let path = runtime_dir.join([SOCKET, self.shard.suffix()].concat());
         // The supervisor has the directory locked, so whatever is there is a dead daemon's.
-        _ = fs::remove_file(&path);
-        let listener = Arc::new(UnixListener::bind(&path)?);
         // A channel allows nothing until the kernel has identified its process.
-        protect(listener.as_fd(), &path, 0o666)?;
+        let listener = Arc::new(Listener::bind(&path)?);
         // The channel pool bounds this queue.
         let ((shard, channels), own) = (mpsc::channel(), listener.clone());
         thread::Builder::new().name("registrar".into()).spawn(move || self.run(&own, &shard))?;
         Ok(Arrivals { channels, listener: Some(listener) })
     }
 
-    fn run(self, listener: &Arc<UnixListener>, shard: &mpsc::Sender<Box<Channel>>) {
+    fn run(self, listener: &Arc<Listener>, shard: &mpsc::Sender<Box<Channel>>) {
         let mut shares = Shares::new(TIME_SHARE);
         loop {
             let accepted = listener.accept();
@@ -104,7 +91,7 @@ impl Registrar {
                 return;
             }
             let refusal = match accepted {
-                Ok((socket, _)) => self.register(socket.as_fd(), &mut shares, shard).err(),
+                Ok(socket) => self.register(socket.as_fd(), &mut shares, shard).err(),
                 Err(error) if error.kind() == io::ErrorKind::InvalidInput => return,
                 Err(_) => {
                     thread::sleep(SHORTAGE_PAUSE);
@@ -164,9 +151,7 @@ impl Registrar {
     ) -> Result<(), Fallback> {
         let reservation =
             self.node.channel_pool.take(self.shard, tenant).ok_or(Fallback::Channels)?;
-        // Each process has a socket of its own, so that none can shut another's down.
-        let waker = UnixDatagram::unbound().map_err(shortage)?;
-        waker.connect(&self.waker).map_err(shortage)?;
+        let waker = self.wakers.make().map_err(shortage)?;
         let (log, file) = self.logs.create(process, reservation.id).map_err(shortage)?;
         let (version, fail_stop) = ((self.node.version)(), self.fail_stop.covers(process.pid));
         let (id, bell, now) = (reservation.id, reservation.bell, emberfs_shm::now());

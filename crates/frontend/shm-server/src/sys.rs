@@ -3,7 +3,9 @@
 #![allow(unsafe_code)]
 
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+
+use rustix::process::{PidfdFlags, getpid, pidfd_open};
 
 /// The real, effective, saved and file system user, and then the same four groups.
 pub type Ids = [u32; 8];
@@ -61,4 +63,15 @@ pub fn peer_started(socket: BorrowedFd) -> io::Result<Option<u64>> {
     // SAFETY: the kernel has just made this descriptor, and nothing else owns it.
     let pidfd = unsafe { OwnedFd::from_raw_fd(pidfd) };
     Ok(Some(rustix::fs::fstat(pidfd)?.st_ino))
+}
+
+/// Moves this thread to a new network namespace.
+pub fn leave_network() -> io::Result<()> {
+    // SAFETY: the descriptors stay shared, which is all that this call could make unsound.
+    Ok(unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNET) }?)
+}
+
+/// Whether the kernel tells a process's ids without `/proc`.
+pub fn has_cheap_credentials() -> bool {
+    pidfd_open(getpid(), PidfdFlags::empty()).is_ok_and(|it| ids(it.as_fd()).is_ok())
 }

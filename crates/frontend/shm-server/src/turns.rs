@@ -5,17 +5,17 @@
 //! those few ahead of it. A turn grants nothing, and a process that gets none goes on without it.
 
 use std::os::fd::AsFd;
-use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{io, iter, thread};
 
+use emberfs_shm::public_socket::{Connection, Listener};
 use emberfs_shm::{SOCKET, TURNS_SUFFIX, now};
 use emberfs_types::Instant;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{SendFlags, send};
 
-use crate::registrar::{SHORTAGE_PAUSE, protect};
+use crate::registrar::SHORTAGE_PAUSE;
 
 /// A turn mostly waits for one thread to wake another, so it takes several to keep a core busy.
 const AT_ONCE_PER_CORE: usize = 4;
@@ -31,17 +31,15 @@ pub fn give_turns(runtime_dir: &Path) -> io::Result<()> {
 }
 
 fn start(path: &Path, at_once: usize, turn_max: Duration) -> io::Result<()> {
-    _ = fs::remove_file(path);
-    let listener = UnixListener::bind(path)?;
-    listener.set_nonblocking(true)?;
-    protect(listener.as_fd(), path, 0o666)?;
+    let listener = Listener::bind(path)?;
+    listener.set_nonblocking()?;
     let run = move || serve(&listener, at_once, turn_max);
     thread::Builder::new().name("turns".into()).spawn(run).map(drop)
 }
 
-fn serve(listener: &UnixListener, at_once: usize, turn_max: Duration) {
+fn serve(listener: &Listener, at_once: usize, turn_max: Duration) {
     // In the order of their ends.
-    let mut turns: Vec<(UnixStream, Instant)> = Vec::new();
+    let mut turns: Vec<(Connection, Instant)> = Vec::new();
     loop {
         let sockets = turns.iter().map(|(socket, _)| socket.as_fd());
         let sockets = sockets.chain((turns.len() < at_once).then(|| listener.as_fd()));
@@ -52,7 +50,7 @@ fn serve(listener: &UnixListener, at_once: usize, turn_max: Duration) {
         let are_quiet: Vec<_> = watched.iter().map(|it| it.revents().is_empty()).collect();
         let (mut are_quiet, now) = (are_quiet.into_iter(), now());
         turns.retain(|&(_, end)| are_quiet.next() == Some(true) && now < end);
-        for accepted in listener.incoming().take(at_once - turns.len()) {
+        for accepted in iter::repeat_with(|| listener.accept()).take(at_once - turns.len()) {
             match accepted {
                 Ok(socket) => {
                     _ = send(&socket, &[0], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
@@ -68,6 +66,7 @@ fn serve(listener: &UnixListener, at_once: usize, turn_max: Duration) {
 #[cfg(test)]
 mod tests {
     use std::io::Read;
+    use std::os::unix::net::UnixStream;
 
     use super::*;
 

@@ -2,7 +2,8 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixDatagram;
 
 use rustix::cmsg_space;
 use rustix::net::{
@@ -42,9 +43,7 @@ pub fn receive<const BYTES: usize, const N: usize>(
 }
 
 /// Prevents any peer from sending a descriptor to a socket, or to the sockets that it accepts.
-///
-/// Reading a message that carries a descriptor closes that descriptor. If it is a socket with
-/// `SO_LINGER`, the close blocks for as long as the sender likes.
+/// Needs Linux 6.16. [`crate::public_socket`] says why it matters.
 #[allow(unsafe_code)]
 pub fn refuse_descriptors(socket: BorrowedFd) -> io::Result<()> {
     const SO_PASSRIGHTS: libc::c_int = 83;
@@ -53,6 +52,11 @@ pub fn refuse_descriptors(socket: BorrowedFd) -> io::Result<()> {
     // SAFETY: the kernel only reads `no`, which outlives the call.
     let result = unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, SO_PASSRIGHTS, value, len) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Whether the kernel has [`refuse_descriptors`].
+pub fn can_refuse_descriptors() -> bool {
+    UnixDatagram::unbound().is_ok_and(|it| refuse_descriptors(it.as_fd()).is_ok())
 }
 
 /// The process at the other end of a socket, and its effective user when it connected or listened.

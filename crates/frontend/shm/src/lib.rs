@@ -28,6 +28,7 @@ mod memory;
 pub mod mount_table;
 mod probe;
 mod protocol;
+pub mod public_socket;
 mod receiver;
 mod sender;
 mod truncation;

@@ -4,17 +4,17 @@
 use std::fs;
 use std::path::Path;
 
+use rustix::fs::{FsWord, fstatfs};
+use rustix::io::Errno;
+use rustix::process::{PidfdFlags, getpid, pidfd_open};
 use rustix::thread::{CapabilitySet, capabilities};
-
-/// The first Linux whose sockets can refuse descriptors. Before it, any user can stall a node with one.
-const LINUX_MIN: [u32; 2] = [6, 16];
 
 /// Why a node cannot run here. Each message ends with the remedy.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
 pub enum Unsupported {
-    #[error("Linux {0} is too old for a node: install 6.16 or later")]
-    OldKernel(String),
+    #[error("Linux {release} lacks {lacks}, which a node needs: install Linux 6.12 or later")]
+    OldKernel { release: String, lacks: &'static str },
     #[error(
         "a node needs CAP_SYS_ADMIN, CAP_SYS_PTRACE and CAP_DAC_READ_SEARCH, and this process lacks {0}: \
          run it as root, and in a container add those capabilities"
@@ -36,14 +36,22 @@ pub enum Unsupported {
     NoStacks,
 }
 
-/// Gives the kernel's release, if a node can run on it.
+/// Gives the kernel's release, if a node can run on it. Distributions backport features, so each is tried.
+/// What FUSE offers is checked as it is mounted.
 pub fn check_kernel() -> Result<String, Unsupported> {
-    check_release(rustix::system::uname().release().to_string_lossy().into_owned())
-}
-
-fn check_release(release: String) -> Result<String, Unsupported> {
-    let numbers = release.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse::<u32>);
-    if numbers.take(2).ge(LINUX_MIN) { Ok(release) } else { Err(Unsupported::OldKernel(release)) }
+    const PIDFD_THREAD: PidfdFlags = PidfdFlags::from_bits_retain(libc::O_EXCL.cast_unsigned());
+    const PIDFS_MAGIC: FsWord = 0x5049_4446;
+    let release = rustix::system::uname().release().to_string_lossy().into_owned();
+    let open = |flags| pidfd_open(getpid(), flags);
+    let lacks = if open(PIDFD_THREAD).is_err_and(|it| matches!(it, Errno::INVAL | Errno::NOSYS)) {
+        "PIDFD_THREAD"
+    } else if open(PidfdFlags::empty()).and_then(fstatfs).is_ok_and(|it| it.f_type != PIDFS_MAGIC) {
+        // Without it, two processes that have had one pid could not be told apart.
+        "an inode for each pidfd"
+    } else {
+        return Ok(release);
+    };
+    Err(Unsupported::OldKernel { release, lacks })
 }
 
 /// Checks that this process may mount, watch the mount's reads, and look into their callers.
@@ -77,17 +85,5 @@ pub fn is_uring_disabled() -> bool {
         Err(error) => {
             error.kind() == std::io::ErrorKind::NotFound && Path::new("/proc/sys").exists()
         }
-    }
-}
-
-#[test]
-fn releases_are_compared_by_their_numbers() {
-    for release in ["6.16.0", "6.18.5+deb13-amd64", "7.0-rc1"] {
-        assert_eq!(check_release(release.into()), Ok(release.into()));
-    }
-    for release in
-        ["6.15.11", "6.12.124+deb13-amd64", "6.8.12-generic", "6.1.0-40-amd64", "5.15.0", ""]
-    {
-        assert_eq!(check_release(release.into()), Err(Unsupported::OldKernel(release.into())));
     }
 }

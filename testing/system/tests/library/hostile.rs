@@ -199,8 +199,8 @@ fn nobody_can_make_the_node_wait_by_giving_it_a_descriptor_to_close() {
     check_alone(|cluster| {
         let scene = Scene::set(cluster);
         let (probe, _) = UnixStream::pair().unwrap();
-        if fd_passing::refuse_descriptors(probe.as_fd()).is_err() {
-            return;
+        if !fd_passing::can_refuse_descriptors() {
+            return assert_lingering_sockets_delay_nobody(cluster, &scene);
         }
         let waker = Liar::connect(&scene).socket;
         assert_eq!(errno(fd_passing::send(waker.as_fd(), b"x", [probe.as_fd()])), libc::EPERM);
@@ -214,6 +214,42 @@ fn nobody_can_make_the_node_wait_by_giving_it_a_descriptor_to_close() {
             assert_eq!(wait_for("an open connection", attempt).unwrap(), libc::EPERM);
         }
     });
+}
+
+/// Before Linux 6.16 the descriptors arrive. The node must go on serving, and must be able to stop.
+fn assert_lingering_sockets_delay_nobody(cluster: &Cluster, scene: &Scene) {
+    let far_end = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let send_lingering = |to: std::os::fd::BorrowedFd| {
+        let mut socket = std::net::TcpStream::connect(far_end.local_addr().unwrap()).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        while std::io::Write::write(&mut socket, &vec![0; 1 << 16]).is_ok() {}
+        rustix::net::sockopt::set_socket_linger(&socket, Some(Duration::from_hours(1))).unwrap();
+        let sent = fd_passing::send(to, b"x", [socket.as_fd()]);
+        assert!(sent.is_ok() || rustix::net::sockopt::set_socket_linger(&socket, None).is_ok());
+        sent
+    };
+    assert_eq!(errno(send_lingering(Liar::connect(scene).socket.as_fd())), libc::EINVAL);
+    let send_to_all = |names: &[&str]| {
+        for name in names {
+            let socket = UnixStream::connect(scene.socket.with_file_name(name)).unwrap();
+            send_lingering(socket.as_fd()).unwrap();
+        }
+    };
+    // While the daemon is frozen, our own reference is certain to be gone first.
+    let names = [SOCKET, "channel.sock.t", "admin.sock", "events.sock"];
+    cluster.pause(1).unwrap();
+    send_to_all(&names);
+    cluster.resume(1).unwrap();
+    send_to_all(&["supervisor.sock"]);
+    cluster.status(1).unwrap();
+    Liar::connect(scene);
+
+    cluster.pause(1).unwrap();
+    send_to_all(&names);
+    cluster.kill(1).unwrap();
+    cluster.start(1).unwrap();
+    cluster.wait_until_healthy().unwrap();
+    scene.assert_untouched();
 }
 
 #[test]

@@ -15,6 +15,7 @@ use rustix::fs::{
     UTIME_OMIT,
 };
 use rustix::io::{Errno, Result};
+use zerocopy::IntoBytes;
 
 use crate::inotify::{ECHO_DIRECTORY, ECHO_DIRECTORY_ID, Finding, REMOVED_PREFIX};
 use crate::sys;
@@ -214,9 +215,32 @@ fn drop_from_parent(node: u64, path: &CStr) -> Result<()> {
     let parent = if kind_of(&file)? == FileType::Directory {
         look_up(&file, "..")?
     } else {
-        sys::parent_node(file.as_fd()).and_then(sys::open_node).map_err(|it| errno(&it))?
+        let parent = sys::parent_node(file.as_fd()).or_else(|_| parent_by_event(&file));
+        find(Finding::TruthInRemoved)?;
+        parent.and_then(sys::open_node).map_err(|it| errno(&it))?
     };
     look_up(parent, path.to_bytes().rsplit(|&it| it == b'/').next().unwrap_or_default()).map(drop)
+}
+
+/// Does the job of [`sys::parent_node`] before Linux 6.13. A fanotify event names the parent of the dentry
+/// that it came through. A watch on the file gets one more `IN_ATTRIB`.
+fn parent_by_event(file: &OwnedFd) -> std::io::Result<u64> {
+    let flags = libc::FAN_REPORT_DIR_FID | libc::FAN_NONBLOCK | libc::FAN_CLOEXEC;
+    let group = sys::fanotify_init(flags, 0)?;
+    let link = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
+    find(Finding::File)?;
+    sys::fanotify_mark(
+        group.as_fd(),
+        libc::FAN_MARK_ADD,
+        libc::FAN_ATTRIB,
+        fs::CWD,
+        link.as_ref(),
+    )?;
+    touch_itself(file, 0)?;
+    // The event has 6 words, the record's header 3 and the handle's 2. The node's id follows, in two halves.
+    let mut event = [0_u32; 64];
+    rustix::io::read(&group, event.as_mut_bytes())?;
+    Ok(u64::from(event[11]) << 32 | u64::from(event[12]))
 }
 
 /// Frees the unused dentries in a removed directory, which keep its own. One stays if its file was open when the

@@ -1,0 +1,45 @@
+# Linux 6.12 as the floor
+
+## The problem
+
+A node refused every kernel before 6.16, so no default kernel of Debian, RHEL or Ubuntu LTS could run one. The only reason was `SO_PASSRIGHTS`.
+Without it any user can put a descriptor in the queue of one of the node's sockets. The thread that reads that message, or closes the socket, may drop the file's last reference,
+and waits for as long as the user likes ([O15](bugs/o15-user-freezes-http.md)). There are 22 such sockets: each shard's for channels and for wake-ups, and those for turns, events, the daemon and the supervisor.
+
+## The options
+
+| option | why not |
+| --- | --- |
+| Open the sockets only to a trusted group | It needs a setting, and that group can still stall the node. |
+| The library listens, and the node connects with its reading side shut | It is a second handshake, since release 0.5's library must still be served. It does nothing for the admin sockets. |
+| Wake-ups through a pipe | A `splice` into the pipe holds its mutex while it waits for the source, and even a read without blocking takes that mutex. |
+| Close in a thread that is exiting, where TCP does not linger | The release of a pipe takes the same mutex, and nothing interrupts that wait. |
+| Receive the descriptors, and close them in spare threads | Any number of threads can be used up. `close` also waits for the server of a FUSE file. |
+| Wake-ups over UDP | A process in a container would get a socket in the host's network. |
+| **Peek before reading, leave the last close to the kernel, and wake over netlink** | Chosen. No protocol changes, so every library works. |
+
+These were judged from the sources of 6.12.124, and only the last was built.
+
+## The design
+
+- **A stream** is read only as far as a peek has shown no descriptor. A descriptor ends the connection. Urgent data is kept inline, since a read would otherwise discard a message that the peek had passed over.
+- **The last close** of a socket that may hold one is never ours. A second socket holds a reference to it and to itself, in its own queue. Once we have closed both, the collector of Unix sockets finds the cycle,
+  and a kernel thread does the closing. That holds for a daemon that is killed, too. A connection whose queue is empty after `shutdown` is closed in the usual way.
+  The user can make that kernel thread wait, but could do so without us.
+- **Wake-ups** cannot work that way, since one socket serves all of a shard's processes, and a datagram that is never read blocks those behind it. Netlink refuses descriptors on every kernel, and fails a send once
+  the receiver is gone, which is how a library learns that its daemon has ended. The sockets are in a network namespace of their own. Otherwise a user could take a dead daemon's address.
+
+From 6.16 on none of this runs, and the sockets refuse descriptors as before.
+
+One window is left. A connection gets its anchor in the system call after `accept`. If the daemon is killed between the two, and that connection holds a descriptor whose release waits even at an exit,
+the daemon's exit waits with it. Closing the window would take a process that only accepts.
+
+## Probes
+
+`check_kernel` tries `PIDFD_THREAD`, and that each pidfd has an inode. The mount and `doctor` check the version of FUSE that brought its resend. All three came with 6.9, but nothing before 6.12 has been run.
+
+| missing on 6.12 | what happens |
+| --- | --- |
+| `PIDFD_GET_INFO` | Each of the library's calls on a path reads `/proc`. `doctor` warns. |
+| Connectable file handles ([VL3b](bugs/vl3-watch-below-a-removed-directory.md)) | The notifier learns a dentry's parent from a fanotify event, which costs the watch one more `IN_ATTRIB`. |
+| fanotify's choice of error | The gate gives `EPERM` in place of `EIO`. |
