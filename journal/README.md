@@ -129,6 +129,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Placement, repair, and a node that does not notice the fleet](placement.md)
 - [The lease term as a setting](lease-term.md)
 - [Sites above racks](sites.md)
+- [Balance: leveling without sites, and weighing load and bytes](balance.md)
 - [The claims of a lost site](batched-claims.md)
 - [Seeing a running cluster](operating.md)
 - [The health of the whole cluster](cluster-status.md)

@@ -46,7 +46,7 @@ These are from `tests/sites.rs` in `placement`, which runs every node's planner 
 | a node's messages a second for this: at rest; without the site | 1; 17 | 1; 17 |
 
 A node gets back its share, and not the same volumes. It counts volumes and not their load, as `rebalance` does. It undoes a `volume move` that leaves two nodes two apart,
-though with another volume if it can. That is why a cluster without sites is not leveled.
+though with another volume if it can. That is why a cluster without sites [levels only displaced volumes](balance.md).
 
 ## One group of 48 nodes
 

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use emberfs_admin::health::{Health, Problem};
 use emberfs_admin::summary::PROBE_WAIT;
 use emberfs_admin::{Protections, Protocol, Rebuilds};
+use emberfs_placement::Fleet;
 use emberfs_types::{Member, MemberState, NodeId, Placement, Version, VolumeId, VolumeSpace};
 use serde::Serialize;
 
@@ -29,6 +30,8 @@ pub struct Report {
     /// The volumes that are worst off come first.
     volumes: Vec<Volume>,
     rebuilds: Rebuilds,
+    /// Why the copies cannot be spread evenly, if they cannot. This does not affect the health.
+    imbalance: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -101,6 +104,7 @@ impl Report {
         };
         let mut volumes: Vec<_> =
             placements.into_iter().filter(|it| !it.is_removed()).map(judge).collect();
+        let imbalance = imbalance(&Fleet::new(&members));
         add_cut_links(cluster, members, &mut volumes)?;
         volumes.sort_by_key(|volume| Reverse(volume.health));
 
@@ -116,7 +120,14 @@ impl Report {
         let health = volumes.iter().map(|volume| volume.health).fold(of_nodes, Health::max);
         let rebuilds =
             survey.answers().fold(Rebuilds::default(), |sum, it| sum.plus(it.1.rebuilds));
-        Ok(Self { health, cluster: cluster.config.cluster.clone(), nodes, volumes, rebuilds })
+        Ok(Self {
+            health,
+            cluster: cluster.config.cluster.clone(),
+            nodes,
+            volumes,
+            rebuilds,
+            imbalance,
+        })
     }
 
     pub fn screen(&self) -> String {
@@ -141,6 +152,7 @@ impl Report {
         if let Some(rebuilds) = crate::show::rebuilds(self.rebuilds) {
             let _ = writeln!(text, "rebuild  {rebuilds}");
         }
+        text.extend(self.imbalance.iter().map(|it| format!("balance  {it}\n")));
         let used = self.volumes.iter().filter_map(|it| Some((it.quota_percent?, &it.path)));
         let mut filling: Vec<_> = used.filter(|it| it.0 >= QUOTA_FILLING_PERCENT).collect();
         filling.sort_by_key(|it| Reverse(it.0));
@@ -172,6 +184,16 @@ impl Report {
         });
         text + &section("volume", of_volumes)
     }
+}
+
+/// Says so if racks or sites of different sizes give some nodes far more copies than others.
+pub fn imbalance(fleet: &Fleet) -> Option<String> {
+    let (nodes, ratio) = fleet.overloaded()?;
+    let nodes = named("node", &nodes.iter().map(NodeId::to_string).collect::<Vec<_>>());
+    let domain = if fleet.has_sites() { "site" } else { "rack" };
+    Some(format!(
+        "{nodes} must hold {ratio:.1} times as many copies as a node of the largest {domain}: give the {domain}s equal sizes"
+    ))
 }
 
 fn quota_percent(VolumeSpace { used, quota }: VolumeSpace) -> Option<u64> {

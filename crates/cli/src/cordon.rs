@@ -62,7 +62,9 @@ pub fn uncordon(mount: &Path, node: NodeId, is_dry_run: bool) -> Result<()> {
         print(&format!("Node {node} would be uncordoned."));
     } else {
         set(&cluster, member, false)?;
-        print(&format!("Node {node} is uncordoned. `emberfs rebalance` gives it volumes to lead."));
+        print(&format!(
+            "Node {node} is uncordoned. It gets its share of the volumes back by itself."
+        ));
     }
     Ok(())
 }

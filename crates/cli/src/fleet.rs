@@ -51,7 +51,7 @@ enum Command {
     /// Users who are routed to their primary then leave its server, and its /readyz gives 503. It still takes
     /// over a volume in a fault, and hands that on once another copy can lead.
     Cordon(Subject),
-    /// Allow a cordoned node to lead volumes again. Then run `emberfs rebalance` to give it some
+    /// Allow a cordoned node to lead volumes again. It gets its share back by itself
     Uncordon(Subject),
     /// Move every copy off a node, whether it is up or down, and place no new copies on it
     Drain {

@@ -123,6 +123,27 @@ fn volumes_are_moved_drained_and_rebalanced_under_load_and_no_call_fails() {
 }
 
 #[test]
+fn primaries_even_out_after_a_rolling_reload_but_stay_where_an_operator_has_put_them() {
+    let cluster = racked(3).options(["--repair-after=2"]).start().unwrap();
+    populate(&cluster, 8, "--primary=1");
+    run(&cluster, "volume move @1/0 --to=2").unwrap();
+    run(&cluster, "volume move @1/1 --to=2").unwrap();
+    let shares = || {
+        let listed = volumes(&cluster, 1)?;
+        Some([1, 2, 3].map(|node| listed.iter().filter(|it| it.primary == node).count()))
+    };
+    thread::sleep(Duration::from_secs(6));
+    assert_eq!(shares(), Some([7, 2, 0]));
+
+    for node in cluster.nodes() {
+        cluster.reload(node).unwrap();
+        cluster.wait_until_healthy().unwrap();
+    }
+    wait_for("equal shares", || shares().filter(|it| *it == [3; 3])).unwrap();
+    assert_populated(&cluster, 8, 3);
+}
+
+#[test]
 fn a_cordoned_node_keeps_its_copies_and_leads_only_when_no_other_can() {
     let cluster = racked(3).start().unwrap();
     populate(&cluster, 5, "--primary=1");

@@ -175,6 +175,26 @@ impl Fleet {
         self.site(node).is_none_or(|site| self.sites[&site].is_empty())
     }
 
+    /// The nodes of the smallest rack or site, and how many times as many copies each must hold as a node of the largest,
+    /// if that is 1.5 or more. A rack has at most one copy of a volume, so one with over a third of the nodes leaves more to the others.
+    pub fn overloaded(&self) -> Option<(Vec<NodeId>, f64)> {
+        let mut domains = BTreeMap::<NodeId, Vec<NodeId>>::new();
+        for node in self.active() {
+            let Location { site, rack, .. } = self.locations[&node];
+            domains.entry(site.unwrap_or(rack)).or_default().push(node);
+        }
+        let mut domains: Vec<_> = domains.into_values().collect();
+        domains.sort_by_key(|nodes| std::cmp::Reverse(nodes.len()));
+        let (mut copies, mut nodes) = (COPIES, self.active().count());
+        for domain in domains.get(..COPIES)? {
+            if domain.len() * copies > nodes {
+                (copies, nodes) = (copies - 1, nodes - domain.len());
+            }
+        }
+        let ratio = (domains[0].len() * copies) as f64 / nodes as f64;
+        (ratio >= 1.5).then_some((domains.pop()?, ratio))
+    }
+
     /// The best node to join the `kept` copies of a volume, of which the first leads. Sites count
     /// most, then racks, then groups, then `cost`, which is `None` for a node that must not be chosen.
     pub fn choose(

@@ -1,4 +1,4 @@
-//! Evens out how many volumes the nodes of a fleet with sites lead, by work stealing.
+//! Evens out how many volumes the nodes lead, by work stealing.
 //!
 //! Once a second, a node tells one peer how many volumes it leads. If the peer leads at least two more,
 //! it hands one over. That spreads a lost site's volumes over the survivors, and gives a node its share
@@ -10,12 +10,15 @@
 //! A handover leaves a volume's clients in another site than its primary, which makes their calls several
 //! times slower. So the volumes that were taken over go first, since their clients have lost their node
 //! anyway (`journal/sites.md`).
+//!
+//! Without sites, only *displaced* volumes move: those that a fault, a restart or a cordon has brought to their
+//! primary. One that is where an operator created or moved it stays there (`journal/balance.md`).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use emberfs_replication::{RoleName, VolumeStatus};
-use emberfs_types::{Instant, NodeId, VolumeId};
+use emberfs_types::{Epoch, Instant, NodeId, VolumeId};
 
 use crate::Fleet;
 use crate::fleet::shuffle;
@@ -25,6 +28,8 @@ use crate::planner::is_sound;
 const PACE: Duration = Duration::from_secs(1);
 /// How long a node's copies must have been caught up before it asks. A node in a loop of crashes gets none.
 const SETTLE: Duration = Duration::from_secs(30);
+/// How long after an operator's order a volume may arrive, and still count as chosen.
+const ARRIVAL_MAX: Duration = Duration::from_secs(10);
 
 /// One node's part in the leveling.
 pub struct Leveler {
@@ -41,6 +46,8 @@ pub struct Leveler {
     lagging: BTreeSet<NodeId>,
     /// The peers that are short, and were refused once because they can take no volume that was taken over.
     put_off: BTreeSet<NodeId>,
+    /// The volumes that an operator has chosen this node for, and by when each must have arrived.
+    chosen: BTreeMap<VolumeId, Instant>,
 }
 
 struct Led {
@@ -53,10 +60,26 @@ struct Led {
 impl Leveler {
     /// `grace` is that of the [`Planner`](crate::Planner). A node never waits longer than that to ask.
     pub fn new(node: NodeId, grace: Duration) -> Self {
-        let (caught_up_since, ask_at, last_asked, give_at, led, lagging, put_off) =
+        let (caught_up_since, ask_at, last_asked, give_at, led, lagging, put_off, chosen) =
             Default::default();
         let settle = SETTLE.min(grace);
-        Self { node, settle, caught_up_since, ask_at, last_asked, give_at, led, lagging, put_off }
+        Self {
+            node,
+            settle,
+            caught_up_since,
+            ask_at,
+            last_asked,
+            give_at,
+            led,
+            lagging,
+            put_off,
+            chosen,
+        }
+    }
+
+    /// Notes that an operator has ordered a volume to be handed to this node.
+    pub fn handle_choice(&mut self, now: Instant, volume: VolumeId) {
+        self.chosen.insert(volume, now + ARRIVAL_MAX);
     }
 
     /// The peer to ask for a volume now, if any, and how many this node leads. To be called a few
@@ -68,7 +91,10 @@ impl Leveler {
         copies: &[VolumeStatus],
     ) -> Option<(NodeId, u32)> {
         self.led.clear();
-        if !fleet.has_sites() || !fleet.may_lead(self.node) {
+        let leads =
+            |volume| copies.iter().any(|it| it.volume == volume && it.role == RoleName::Primary);
+        self.chosen.retain(|&volume, &mut until| now < until || leads(volume));
+        if !fleet.may_lead(self.node) {
             return None;
         }
         self.observe(fleet, copies);
@@ -96,7 +122,10 @@ impl Leveler {
         let replicas = led.iter().flat_map(|copy| &copy.replicas);
         self.lagging = replicas.filter(|it| !is_sound(it)).map(|it| it.node).collect();
         self.led.extend(led.into_iter().map(|copy| {
-            let is_free = copy.joining.is_none() && copy.waiting_for.is_none();
+            let is_displaced = copy.epoch > Epoch(1) && !self.chosen.contains_key(&copy.volume);
+            let is_free = copy.joining.is_none()
+                && copy.waiting_for.is_none()
+                && (is_displaced || fleet.has_sites());
             let replicas = copy.replicas.iter().filter(|it| it.may_lead()).map(|it| it.node);
             let successors = replicas.filter(|&node| is_free && fleet.may_lead(node)).collect();
             Led { volume: copy.volume, is_taken_over: copy.is_taken_over, successors }

@@ -5,7 +5,7 @@
 //! | --- | --- | --- |
 //! | [`Fleet`] | which node suits a copy | everywhere, from the map's members alone |
 //! | [`Planner`] | what to repair, lend or evacuate next | on each node, for the volumes that it leads |
-//! | [`Leveler`] | which primaries to hand over, in a fleet with sites | on each node, with its peers |
+//! | [`Leveler`] | which primaries to hand over | on each node, with its peers |
 //! | [`rebalance`] | an even spread of everything | in the operator's command |
 //!
 //! Safety does not depend on this crate. Each decision is an order to a volume's primary, which

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use emberfs_placement::{Fleet, Leveler, Order, Planner, Step, rebalance};
 use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus, WaitingFor};
-use emberfs_types::{Instant, Member, MemberState, NodeId, Placement, VolumeId};
+use emberfs_types::{Epoch, Instant, Member, MemberState, NodeId, Placement, VolumeId};
 
 const GRACE: Duration = Duration::from_mins(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -37,7 +37,7 @@ fn populate(fleet: &Fleet, nodes: u32, volumes: u32) -> Vec<Placement> {
         for &node in &copies {
             *held.entry(node).or_default() += 1;
         }
-        Placement { volume, primary, copies, ..Placement::default() }
+        Placement { volume, primary, copies, epoch: Epoch(1), ..Placement::default() }
     };
     (0..volumes).map(VolumeId).map(place).collect()
 }
@@ -88,6 +88,7 @@ impl World {
             let rank =
                 |node: &&NodeId| (placement.volume.0 ^ (node.0 << 16)).wrapping_mul(0x9e37_79b9);
             placement.primary = *up.max_by_key(rank).unwrap();
+            placement.epoch.0 += 1;
             self.taken_over.insert(placement.volume);
         }
     }
@@ -108,6 +109,7 @@ impl World {
         let leads = node == placement.primary;
         VolumeStatus {
             volume: placement.volume,
+            epoch: placement.epoch,
             role: if leads { RoleName::Primary } else { RoleName::Replica },
             primary: Some(placement.primary),
             trusted: !self.behind.contains(&node),
@@ -179,7 +181,9 @@ impl World {
 
 fn take(placement: &mut Placement, step: Step) {
     match step {
-        Step::HandOver(successor) => placement.primary = successor,
+        Step::HandOver(successor) => {
+            (placement.primary, placement.epoch.0) = (successor, placement.epoch.0 + 1)
+        }
         Step::Replace { leaving, joining } => {
             assert!(leaving != placement.primary && !placement.copies.contains(&joining));
             *placement.copies.iter_mut().find(|node| **node == leaving).unwrap() = joining;
@@ -228,15 +232,73 @@ fn sites_count_only_once_there_are_three_and_every_node_has_one() {
     assert_eq!(groups(&members(1200))[..500], groups(&members(500)));
 }
 
+fn without_sites(nodes: u32) -> World {
+    let plain = members(nodes).into_iter().map(|it| Member { site: None, rack: None, ..it });
+    World::new(&plain.collect::<Vec<_>>())
+}
+
 #[test]
-fn a_fleet_without_sites_is_neither_probed_nor_leveled() {
-    let plain: Vec<_> = members(24).into_iter().map(|it| Member { site: None, ..it }).collect();
-    let mut world = World::new(&plain);
-    world.lose(|node| node.0 == 1);
-    world.run(GRACE / 2);
-    world.restart(|_| true);
+fn a_fleet_without_sites_is_even_again_after_a_rolling_restart() {
+    for nodes in [5, 24] {
+        let mut world = without_sites(nodes);
+        for restarted in 1..=nodes {
+            world.lose(|node| node.0 == restarted);
+            world.run(SECOND);
+            world.restart(|_| true);
+            world.run(SECOND);
+        }
+        let before = world.shares();
+        world.run(4 * GRACE);
+        let (after, handovers) = (world.shares(), std::mem::take(&mut world.handovers));
+        println!("{nodes}: {before:?}, {after:?} in {handovers}");
+        assert!(before.0 == 0 && after.0 >= 31 && after.1 <= 33, "{before:?} {after:?}");
+        world.run(GRACE);
+        assert_eq!((world.handovers, world.replaced.len(), world.sent_max), (0, 0, 1));
+    }
+}
+
+#[test]
+fn without_sites_a_volume_stays_where_an_operator_has_created_or_moved_it() {
+    let mut world = without_sites(3);
+    for placement in &mut world.placements {
+        if placement.primary == NodeId(2) {
+            let leveler = &mut world.nodes.get_mut(&NodeId(1)).unwrap().1;
+            leveler.handle_choice(world.now, placement.volume);
+            take(placement, Step::HandOver(NodeId(1)));
+        }
+    }
     world.run(3 * GRACE);
-    assert_eq!((world.handovers, world.sent_max, world.shares().0), (0, 0, 0));
+    assert_eq!((world.handovers, world.shares()), (0, (0, 64)));
+}
+
+#[test]
+fn a_cordoned_node_gets_its_share_back_only_once_it_is_uncordoned() {
+    let mut members = members(3);
+    members[0].site = None;
+    let mut world = World::new(&members);
+    for (is_cordoned, least) in [(true, 0), (false, 32)] {
+        members[0].is_cordoned = is_cordoned;
+        world.fleet = Fleet::new(&members);
+        world.run(3 * GRACE);
+        assert_eq!(world.shares().0, least);
+    }
+}
+
+#[test]
+fn uneven_racks_are_reported_if_they_overload_a_node() {
+    let overloaded = |sizes: &[usize]| {
+        let racks = sizes.iter().enumerate().flat_map(|(rack, &size)| vec![rack; size]);
+        let member = |(rack, k): (usize, u32)| Member {
+            rack: Some(rack.to_string()),
+            ..Member::new(NodeId(k), String::new())
+        };
+        Fleet::new(&racks.zip(1..).map(member).collect::<Vec<_>>()).overloaded()
+    };
+    assert_eq!(overloaded(&[2, 2, 1]), Some((vec![NodeId(5)], 2.0)));
+    assert_eq!(overloaded(&[6, 1, 1, 1]), Some((vec![NodeId(9)], 4.0)));
+    for sizes in [&[2, 2, 2][..], &[2, 2, 1, 1], &[4, 4, 3], &[5, 1], &[]] {
+        assert_eq!(overloaded(sizes), None, "{sizes:?}");
+    }
 }
 
 #[test]

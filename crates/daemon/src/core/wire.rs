@@ -66,6 +66,8 @@ pub enum Control {
     WantsWithdrawals(Vec<NodeId>),
     /// Replies with those nodes, and the versions of their entries in the map. Version 4.
     Withdrawals(Vec<(NodeId, u32)>),
+    /// An operator has chosen the receiver to lead this volume. Version 5.
+    Chosen(VolumeId),
 }
 
 #[test]

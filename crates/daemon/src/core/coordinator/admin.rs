@@ -60,7 +60,7 @@ impl Lookups {
 
 impl Coordinator {
     pub(super) fn administer(&mut self, request: Request, reply: SyncSender<Outcome>) {
-        let (me, mailboxes) = (self.about.config.node, &self.common.mailboxes);
+        let mailboxes = &self.common.mailboxes;
         let outcome = match request {
             Request::CheckDown(node) => return self.begin_probe(node, false, reply),
             Request::GiveUp(node) => return self.begin_probe(node, true, reply),
@@ -100,12 +100,8 @@ impl Coordinator {
                 let windows = mailboxes.ask_all(|shard| shard.activity().look());
                 Ok(Response::Activity(crate::activity::busiest(windows)))
             }
-            Request::Step { volume, primary, step } if primary == me => {
-                self.take_step(volume, step).map(|()| Response::Done)
-            }
             Request::Step { volume, primary, step } => {
-                self.send(primary, Control::Step(volume, step));
-                Ok(Response::Done)
+                self.order_step(volume, primary, step).map(|()| Response::Done)
             }
             Request::Scrub { id, volume, primary, mb_per_second } => {
                 self.scrubs.note_asked(id);

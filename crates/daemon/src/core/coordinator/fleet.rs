@@ -10,7 +10,8 @@ use emberfs_replication::VolumeStatus;
 use emberfs_replication::WaitingFor;
 use emberfs_shm::now;
 use emberfs_types::{
-    Instant, LeaseTerm, MapRequest, Member, MemberState, NodeId, Placement, ShardId, VolumeId,
+    Instant, LeaseTerm, MapRequest, Member, MemberState, NodeId, Placement, ShardId, Version,
+    VolumeId,
 };
 use tracing::{debug, info};
 
@@ -241,8 +242,33 @@ impl Coordinator {
         }
     }
 
+    /// Passes on an operator's step. The new primary is told of a handover, so that it keeps the volume.
+    pub(super) fn order_step(
+        &self,
+        volume: VolumeId,
+        primary: NodeId,
+        step: Step,
+    ) -> Result<(), String> {
+        if let Step::HandOver(to) = step
+            && self.common.version.get() >= Version::V5
+        {
+            self.send(to, Control::Chosen(volume));
+        }
+        if primary == self.about.config.node {
+            return self.take_step(volume, step);
+        }
+        self.send(primary, Control::Step(volume, step));
+        Ok(())
+    }
+
+    pub(super) fn note_choice(&mut self, volume: VolumeId) {
+        self.members.leveler.handle_choice(now(), volume);
+    }
+
     fn may_level(&self) -> bool {
-        self.stop_order.is_none()
+        // Before version 5, nothing tells an operator's move from a restart's.
+        (self.members.fleet.has_sites() || self.common.version.get() >= Version::V5)
+            && self.stop_order.is_none()
             && self.stopping.is_none()
             && !self.map.is_down()
             && !self.map.refuses_writes()

@@ -324,6 +324,7 @@ impl Coordinator {
             Control::Usage(id, progress) => self.usage_scans.handle_reply(id, progress),
             Control::WantsWithdrawals(nodes) => self.report_withdrawals(from, &nodes),
             Control::Withdrawals(versions) => self.learn_withdrawals(&versions),
+            Control::Chosen(volume) => self.note_choice(volume),
             Control::Finalized => {}
             Control::CheckMap => self.answer_map_check(from),
             Control::CheckedMap => self.settle_map_check(from),
