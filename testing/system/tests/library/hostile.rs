@@ -216,6 +216,16 @@ fn nobody_can_make_the_node_wait_by_giving_it_a_descriptor_to_close() {
     });
 }
 
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn nor_can_anybody_on_a_kernel_that_cannot_refuse_descriptors() {
+    let filter = concat!(env!("CARGO_MANIFEST_DIR"), "/../reproductions/rigs/as_oldest_kernel.py");
+    let mut again = Command::new(filter);
+    again.arg(env::current_exe().unwrap()).arg("nobody_can_make_the_node_wait_by_giving_it");
+    let printed = String::from_utf8(again.output().unwrap().stdout).unwrap();
+    assert!(printed.contains("test result: ok. 1 passed"), "{printed}");
+}
+
 /// Before Linux 6.16 the descriptors arrive. The node must go on serving, and must be able to stop.
 fn assert_lingering_sockets_delay_nobody(cluster: &Cluster, scene: &Scene) {
     let far_end = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
