@@ -86,6 +86,17 @@ pub struct Usage {
     pub shared: bool,
 }
 
+impl Usage {
+    /// Adds the counts and the waits of `other`.
+    pub fn add(&mut self, other: &Self) {
+        self.calls += other.calls;
+        self.fsyncs += other.fsyncs;
+        self.written += other.written;
+        self.waited += other.waited;
+        self.waited_for_locks += other.waited_for_locks;
+    }
+}
+
 /// The busiest processes and files of the last whole second, if calls were being counted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Busiest {

@@ -46,7 +46,12 @@ impl Response {
 
 /// Asks the node whose mount holds `path`.
 pub fn ask(path: &Path, request: &Request) -> Result<Response, Error> {
-    ask_at(&find(path)?.0.runtime_dir, request)
+    ask_at(&runtime_dir_of(path)?, request)
+}
+
+/// The runtime directory of the node whose mount holds `path`.
+pub fn runtime_dir_of(path: &Path) -> Result<PathBuf, Error> {
+    Ok(find(path)?.0.runtime_dir)
 }
 
 /// The placement of the volume that holds `path`, as the node behind that path knows it.

@@ -20,7 +20,7 @@ mod units;
 pub mod usage;
 
 pub use certificate::load_tls;
-pub use client::{Error, ask, ask_async, ask_at, connect, locate, tell_at};
+pub use client::{Error, ask, ask_async, ask_at, connect, locate, runtime_dir_of, tell_at};
 pub use config::{Config, ConfigError, LogFormat, Polling, TlsFiles};
 pub use dovecot::{DOVECOT, DovecotSettings};
 pub use emberfs_engine::resolve_paths;

@@ -99,6 +99,8 @@ pub enum Request {
     AcceptImport(VolumeId),
     /// Has the node read the map soon. Gives [`Response::MapReads`]. Any user may ask this.
     ProbeMap,
+    /// As [`Request::Usage`], for a page of a list.
+    Page(NodeId, usage::PageQuery),
 }
 
 /// A fault to inject.

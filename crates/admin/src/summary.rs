@@ -1,8 +1,9 @@
 //! The part of a node's status that it reports to commands on other servers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+pub use emberfs_engine::Traffic;
 use emberfs_replication::{RoleName, VolumeStatus};
 use emberfs_types::{AcceptedLoss, NodeId, Timestamp, VolumeId, VolumeSpace};
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,12 @@ pub struct Summary {
     pub protocol: Protocol,
     /// The free space on its disk, in bytes.
     pub available_bytes: u64,
+    /// The size of its disk, with the slow disks that take new contents. Release 0.5 leaves it out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disk_bytes: Option<u64>,
+    /// The calls to the volumes that it serves. Release 0.5 leaves them out.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub traffic: BTreeMap<VolumeId, Traffic>,
     /// Whether its disk is too full for new data.
     pub disk_full: bool,
     /// Whether its peers find it slow to answer, so that it would hand any volume on. Version 5.
@@ -74,8 +81,7 @@ impl Summary {
 
 impl From<&Status> for Summary {
     fn from(status: &Status) -> Self {
-        let spaces: std::collections::BTreeMap<_, _> =
-            status.engine.space.iter().copied().collect();
+        let spaces: BTreeMap<_, _> = status.engine.space.iter().copied().collect();
         let own = &status.engine.replication;
         let working = own.volumes.iter().filter(|it| it.waiting_for.is_none());
         let served = working.clone().filter(|it| it.role == RoleName::Primary);
@@ -92,6 +98,8 @@ impl From<&Status> for Summary {
             version: status.version.clone(),
             protocol: status.protocol,
             available_bytes: status.space.available,
+            disk_bytes: Some(status.space.total + status.slow_disks.active_space().total),
+            traffic: status.engine.traffic.clone(),
             disk_full: status.engine.replication.space_low,
             straggler: own.straggler,
             keys: status.keys.clone(),

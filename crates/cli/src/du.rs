@@ -1,26 +1,22 @@
 //! `emberfs du`: the largest directories, from the indexes of the volumes' primaries.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
+use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
-use std::{fs, thread};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
-use emberfs_admin::usage::{DEPTH_MAX, Query, Report, TOP_MAX};
-use emberfs_admin::{self as admin, Request, Response};
-use emberfs_types::{FileId, NodeId, Usage};
+use emberfs_admin::usage::{DEPTH_MAX, List, Query, Report, TOP_MAX};
+use emberfs_admin::{self as admin, Request};
+use emberfs_types::{FileId, Usage};
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
-use crate::{links, print, show, status};
-
-const POLL: Duration = Duration::from_millis(20);
-const SILENCE_MAX: Duration = Duration::from_secs(10);
-const QUERIES_MAX: usize = 64;
+use crate::{index, links, print, show, status};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -34,6 +30,9 @@ pub struct Arguments {
     #[arg(long, short = 'n', value_name = "N", default_value_t = 20)]
     #[arg(value_parser = value_parser!(u16).range(..=i64::from(TOP_MAX)))]
     top: u16,
+    /// Print every one of them as a line of JSON, as it comes
+    #[arg(long, conflicts_with = "top")]
+    all: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -42,9 +41,7 @@ pub struct Arguments {
 /// The scan of one volume.
 struct Scan {
     path: PathBuf,
-    node: NodeId,
-    query: Query,
-    heard: Option<Instant>,
+    dir: FileId,
 }
 
 /// What the scans that have ended add up to.
@@ -58,39 +55,52 @@ struct Totals {
 pub fn run(arguments: &Arguments) -> Result<()> {
     let path = links::follow_existing(&status::or_only_mount(arguments.path.as_deref())?)?;
     let cluster = Cluster::for_reading(&path)?;
-    let (runtime_dir, mut waiting) =
-        (cluster.config.runtime_dir(), arguments.scans(&cluster, &path)?);
-    let (count, mut running, mut totals, mut failed) =
-        (waiting.len(), Vec::new(), Totals::default(), 0);
-    while !(waiting.is_empty() && running.is_empty()) {
-        running.extend(waiting.drain(waiting.len().saturating_sub(QUERIES_MAX - running.len())..));
-        running.retain_mut(|scan| {
-            match scan.poll(&runtime_dir) {
-                Ok(None) => return true,
-                Ok(Some(report)) => totals.add(scan, &report, &path),
-                Err(error) => {
-                    eprintln!("emberfs: cannot measure {}: {error:#}", show::safe(&scan.path));
-                    failed += 1;
+    let scans = arguments.scans(&cluster, &path)?;
+    let tops: BTreeSet<_> = scans.iter().map(|(scan, _)| scan.path.clone()).collect();
+    let (count, mut totals, mut ended, mut failed) = (scans.len(), Totals::default(), 0, 0);
+    index::ask_all(&cluster.config.runtime_dir(), scans, None, |scan, answer, is_last| {
+        show::progress("");
+        match answer {
+            Ok(page) if arguments.all => {
+                // A volume's top gets its line from its own scan.
+                let below = scan.rows(&page).filter(|(it, _)| !tops.contains(it));
+                let own = (is_last && scan.path != path).then(|| (scan.path.clone(), page.total));
+                let lines: Vec<_> = below.chain(own).map(|it| json_row(&it).to_string()).collect();
+                if !lines.is_empty() {
+                    print(&lines.join("\n"));
                 }
             }
-            false
-        });
-        show::progress(&format!("{} of {count} volumes", count - waiting.len() - running.len()));
-        thread::sleep(POLL);
-    }
+            Ok(report) => totals.add(scan, &report, &path, arguments.top),
+            Err(error) => {
+                eprintln!("emberfs: cannot measure {}: {error:#}", show::safe(&scan.path));
+                failed += 1;
+            }
+        }
+        ended += usize::from(is_last);
+        show::progress(&format!("{ended} of {count} volumes"));
+    });
     show::progress("");
-    print(&if arguments.json { totals.json() } else { totals.table(&path) });
+    if !arguments.all {
+        print(&if arguments.json { totals.json() } else { totals.table(&path) });
+    }
     ensure!(failed == 0, "{failed} of {count} volumes are missing from these figures");
     Ok(())
 }
 
 impl Arguments {
-    fn scans(&self, cluster: &Cluster, path: &Path) -> Result<Vec<Scan>> {
+    fn scans(&self, cluster: &Cluster, path: &Path) -> Result<Vec<(Scan, Request)>> {
         let found = fs::metadata(path).with_context(|| show::safe(path))?;
         ensure!(found.is_dir(), "{} is not a directory", show::safe(path));
-        let scan = |path, node, dir| {
-            let query = Query { id: rand::random(), dir, depth: self.depth, top: self.top };
-            Scan { path, node, query, heard: None }
+        let scan = |path, node, dir: FileId| {
+            let request = if self.all {
+                index::first_page(node, dir.volume, List::Directories(dir.inode, self.depth))
+            } else {
+                Request::Usage(
+                    node,
+                    Query { id: rand::random(), dir, depth: self.depth, top: self.top },
+                )
+            };
+            (Scan { path, dir }, request)
         };
         let (own, inside) = (admin::locate(path)?, cluster.inside(path)?);
         let mut scans = vec![scan(path.into(), own.primary, FileId::from_number(found.ino()))];
@@ -104,35 +114,26 @@ impl Arguments {
 }
 
 impl Scan {
-    fn poll(&mut self, runtime_dir: &Path) -> Result<Option<Report>> {
-        let (node, heard) = (self.node, self.heard.get_or_insert_with(Instant::now));
-        match admin::ask_at(runtime_dir, &Request::Usage(node, self.query))? {
-            Response::Usage(progress) => {
-                *heard = Instant::now();
-                progress.transpose().map_err(|error| anyhow!("node {node}: {error}"))
-            }
-            Response::Done if heard.elapsed() < SILENCE_MAX => Ok(None),
-            Response::Done => bail!("node {node} does not answer. See `emberfs status --cluster`"),
-            other => bail!(other.unexpected()),
-        }
+    fn rows(&self, report: &Report) -> impl Iterator<Item = (PathBuf, Usage)> {
+        report.largest.iter().map(|(it, usage)| (self.path.join(OsStr::from_bytes(it)), *usage))
     }
 }
 
+fn json_row((path, usage): &(PathBuf, Usage)) -> Value {
+    json!({ "path": path.to_string_lossy(), "bytes": usage.bytes, "files": usage.files })
+}
+
 impl Totals {
-    fn add(&mut self, scan: &Scan, report: &Report, start: &Path) {
+    fn add(&mut self, scan: &Scan, report: &Report, start: &Path, top: u16) {
         self.files = self.files.plus(report.total);
-        if scan.query.dir == FileId::root_of(scan.query.dir.volume) {
+        if scan.dir == FileId::root_of(scan.dir.volume) {
             self.trash = self.trash.plus(report.trash);
         }
-        let below = report
-            .largest
-            .iter()
-            .map(|(it, usage)| (scan.path.join(OsStr::from_bytes(it)), *usage));
         // That leaves out the empty directory which a volume covers.
-        self.largest.extend(below.filter(|(_, usage)| usage.files > 0));
+        self.largest.extend(scan.rows(report).filter(|(_, usage)| usage.files > 0));
         self.largest.extend((scan.path != start).then(|| (scan.path.clone(), report.total)));
         self.largest.sort_by_cached_key(|(path, it)| (Reverse((it.bytes, it.files)), path.clone()));
-        self.largest.truncate(scan.query.top.into());
+        self.largest.truncate(top.into());
     }
 
     fn table(&self, start: &Path) -> String {
@@ -147,8 +148,7 @@ impl Totals {
     }
 
     fn json(&self) -> String {
-        let row = |(path, it): &(PathBuf, Usage)| json!({ "path": path.to_string_lossy(), "bytes": it.bytes, "files": it.files });
-        let largest: Value = self.largest.iter().map(row).collect();
+        let largest: Value = self.largest.iter().map(json_row).collect();
         json!({ "total": self.files, "trash": self.trash, "largest": largest }).to_string()
     }
 }

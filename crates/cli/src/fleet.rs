@@ -12,11 +12,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use emberfs_admin::{self as admin, Request};
-use emberfs_placement::{COPIES, Fleet};
+use emberfs_placement::{COPIES, Fleet, Weights};
 use emberfs_types::{Member, MemberState, NodeId, Placement};
 use serde::Serialize;
 
 use crate::cluster::{Cluster, store_member};
+use crate::cluster_status::imbalance;
 use crate::status::or_only_mount;
 use crate::survey::Survey;
 use crate::{cordon, node_id, print};
@@ -318,11 +319,27 @@ fn follow_moves(cluster: &Cluster, node: NodeId, mut held: Vec<Placement>) -> Re
     Ok(())
 }
 
+fn weights(survey: &Survey) -> Weights {
+    let traffic = survey.answers().flat_map(|(_, summary)| &summary.traffic);
+    let spaces = survey.served().into_iter();
+    Weights {
+        calls: traffic.map(|(&volume, it)| (volume, it.recent_calls_per_second)).collect(),
+        bytes: spaces
+            .filter_map(|(volume, (_, space))| Some((volume, space?.used.bytes)))
+            .collect(),
+        disks: survey.answers().filter_map(|(node, it)| Some((node, it.disk_bytes?))).collect(),
+    }
+}
+
 impl Rebalance {
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&or_only_mount(self.mount.as_deref())?)?;
         let volumes = cluster.volumes()?;
-        let targets = emberfs_placement::rebalance(&cluster.fleet()?, &volumes);
+        let members = cluster.members()?;
+        let (fleet, weights) =
+            (Fleet::new(&members), weights(&Survey::take(&cluster.config, &members)?));
+        let targets = emberfs_placement::rebalance(&fleet, &volumes, &weights);
+        imbalance(&fleet).inspect(|it| eprintln!("emberfs: {it}"));
         if targets.is_empty() {
             print("The volumes are spread evenly.");
         }

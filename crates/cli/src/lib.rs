@@ -28,6 +28,7 @@ mod finalize;
 mod fleet;
 mod fsck;
 mod heap;
+mod index;
 mod keys;
 mod lab;
 mod lease_term;
@@ -85,7 +86,7 @@ enum Command {
     Demo(lab::Arguments),
     /// Show the health of this node or of the whole cluster, and what needs attention
     Status(status::Arguments),
-    /// Show a live view of fsync latency, replica lag, and the busiest processes and files
+    /// Show a live view of fsync latency, replica lag, and the busiest processes, homes and files
     Top(top::Arguments),
     /// Check that this host is ready to run a node
     Doctor(doctor::Arguments),
@@ -140,7 +141,7 @@ enum Command {
     Keys(keys::Command),
     /// Run a node on this server; or list, cordon, drain or forget nodes
     Node(fleet::Node),
-    /// Spread the volumes evenly over the nodes, racks and sites
+    /// Spread the volumes evenly over the nodes, racks and sites, by their number, load and size
     Rebalance(fleet::Rebalance),
     /// End an upgrade, by moving the cluster to the newest protocol version
     ///

@@ -17,7 +17,9 @@ const WINDOW: Duration = Duration::from_secs(1);
 const COUNT_FOR: Duration = Duration::from_secs(5);
 /// Beyond this many, further processes or files are not counted for the rest of that second.
 const TABLE_MAX: usize = 4096;
-const REPORTED: usize = 20;
+const PROCESSES_REPORTED: usize = 20;
+/// `top` adds these up by home.
+const FILES_REPORTED: usize = 1000;
 
 struct Waiting {
     since: Instant,
@@ -33,18 +35,15 @@ pub(crate) fn busiest(windows: Vec<Window>) -> Busiest {
     let (mut processes, mut files) = (FxHashMap::<u32, Usage>::default(), Vec::new());
     for window in windows {
         for (pid, usage) in window.processes {
-            let total = processes.entry(pid).or_insert(Usage { pid, ..Usage::default() });
-            total.calls += usage.calls;
-            total.fsyncs += usage.fsyncs;
-            total.written += usage.written;
-            total.waited += usage.waited;
-            total.waited_for_locks += usage.waited_for_locks;
+            processes.entry(pid).or_insert(Usage { pid, ..Usage::default() }).add(&usage);
         }
         files.extend(window.files);
     }
     Busiest {
-        processes: greatest(processes.into_values().collect(), |usage| usage.calls),
-        files: greatest(files, |(_, usage)| usage.waited),
+        processes: greatest(processes.into_values().collect(), PROCESSES_REPORTED, |usage| {
+            usage.calls
+        }),
+        files: greatest(files, FILES_REPORTED, |(_, usage)| usage.waited),
     }
 }
 
@@ -146,10 +145,10 @@ fn charge<K: Hash + Eq>(table: &mut FxHashMap<K, Usage>, key: K, call: &Waiting,
     usage.shared |= std::mem::replace(&mut usage.pid, call.pid) != call.pid;
 }
 
-fn greatest<T, K: Ord>(mut rows: Vec<T>, weight: impl Fn(&T) -> K) -> Vec<T> {
-    if rows.len() > REPORTED {
-        rows.select_nth_unstable_by_key(REPORTED, |row| Reverse(weight(row)));
-        rows.truncate(REPORTED);
+fn greatest<T, K: Ord>(mut rows: Vec<T>, count: usize, weight: impl Fn(&T) -> K) -> Vec<T> {
+    if rows.len() > count {
+        rows.select_nth_unstable_by_key(count, |row| Reverse(weight(row)));
+        rows.truncate(count);
     }
     rows.sort_unstable_by_key(|row| Reverse(weight(row)));
     rows

@@ -9,6 +9,7 @@ use emberfs_admin::activity::Histogram;
 use emberfs_admin::backup::{VolumeBackup, VolumeCheck};
 use emberfs_admin::disks::SlowDisk;
 use emberfs_admin::{PeerStatus, Status};
+use emberfs_engine::Traffic;
 use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
 use emberfs_types::VolumeSpace;
 use prometheus_client::collector::Collector;
@@ -93,6 +94,14 @@ const SPACE: &[Family<VolumeSpace>] = &[
 ];
 
 #[rustfmt::skip]
+const TRAFFIC: &[Family<Traffic>] = &[
+    ("volume_calls_total", "Calls from all nodes that this node has executed as the volume's primary.", |it| it.calls as f64),
+    ("volume_fsyncs_total", "Those that were fsyncs, or writes with O_SYNC.", |it| it.fsyncs as f64),
+    ("volume_read_bytes_total", "What those calls have read.", |it| it.read_bytes as f64),
+    ("volume_written_bytes_total", "What those calls have written.", |it| it.written_bytes as f64),
+];
+
+#[rustfmt::skip]
 const BACKUP: &[Family<VolumeBackup>] = &[
     ("volume_backup_age_seconds", "The age of the volume's last good backup. It is infinite if there is none.", |it| it.age_seconds.map_or(f64::INFINITY, |age| age as f64)),
     ("volume_backup_overdue", "Whether the volume has had no good backup for three intervals of the schedule.", |it| it.overdue.into()),
@@ -168,7 +177,7 @@ impl Collector for Metrics {
         encode(&mut page, FALLBACKS, &reasons)?;
 
         let (mut copies, mut replicas, mut backups) = (Vec::new(), Vec::new(), Vec::new());
-        let mut spaces = Vec::new();
+        let (mut spaces, mut traffic) = (Vec::new(), Vec::new());
         for copy in &status.engine.replication.volumes {
             let path = status.path_of(copy.volume).to_owned();
             let labels = vec![("volume", copy.volume.to_string()), ("path", path)];
@@ -179,10 +188,12 @@ impl Collector for Metrics {
             backups.extend(status.backup.of(copy.volume).map(|it| (labels.clone(), it)));
             let space = status.engine.space.iter().find(|(volume, _)| *volume == copy.volume);
             spaces.extend(space.map(|(_, space)| (labels.clone(), space)));
+            traffic.extend(status.engine.traffic.get(&copy.volume).map(|it| (labels.clone(), it)));
             copies.push((labels, copy));
         }
         encode(&mut page, COPY, &copies)?;
         encode(&mut page, SPACE, &spaces)?;
+        encode(&mut page, TRAFFIC, &traffic)?;
         encode(&mut page, REPLICA, &replicas)?;
         encode(&mut page, BACKUP, &backups)?;
         let checks =

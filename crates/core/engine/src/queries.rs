@@ -235,6 +235,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             node: self.shared.config.node,
             replication,
             space: self.primaries.iter().map(|(&volume, it)| (volume, it.space())).collect(),
+            traffic: self
+                .primaries
+                .iter()
+                .map(|(&id, it)| (id, it.traffic(self.shared.now)))
+                .collect(),
             routes: self.routes.values().map(Route::status).collect(),
             fenced_processes: self.writers.fenced().len(),
             fenced: self.writers.fenced(),

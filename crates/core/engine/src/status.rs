@@ -1,6 +1,6 @@
 //! What a node reports about itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_types::{Epoch, JunctionStage, NodeId, ProcessId, VolumeId, VolumeSpace};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,9 @@ pub struct Status {
     /// The usage and the quota of each volume that it leads.
     #[serde(default)]
     pub space: Vec<(VolumeId, VolumeSpace)>,
+    /// The calls to each volume that it leads.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub traffic: BTreeMap<VolumeId, Traffic>,
     /// The closed directories, in the volumes that it leads, that no working volume covers.
     #[serde(default)]
     pub unfinished: Vec<Unfinished>,
@@ -33,6 +36,21 @@ pub struct Status {
     pub(crate) fenced: BTreeSet<ProcessId>,
     /// Totals since the daemon started.
     pub counters: Counters,
+}
+
+/// The calls from all nodes that a volume's primary has executed since it began to lead. That leaves out those that a cache has answered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Calls of every kind.
+    pub calls: u64,
+    /// Those that were fsyncs, or writes with `O_SYNC`.
+    pub fsyncs: u64,
+    /// Bytes read.
+    pub read_bytes: u64,
+    /// Bytes written.
+    pub written_bytes: u64,
+    /// The mean rate of the last five to ten minutes.
+    pub recent_calls_per_second: u64,
 }
 
 /// A directory that gives `EIO`, because a volume there is half made, half removed or missing.
@@ -110,6 +128,7 @@ impl Status {
         self.routes.sort_by_key(|route| route.volume);
         self.space.extend(other.space);
         self.space.sort_by_key(|&(volume, _)| volume);
+        self.traffic.extend(other.traffic);
         self.unfinished.extend(other.unfinished);
         self.unlisted.extend(other.unlisted);
         self.undecodable.extend(other.undecodable);

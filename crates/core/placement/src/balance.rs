@@ -1,7 +1,7 @@
 //! Rebalancing: spreads the volumes evenly over the nodes with few moves, one copy at a time.
 //!
-//! It counts volumes and ignores their sizes, because the volumes of a mail fleet hold equal shares
-//! of a hash of the users.
+//! Every node leads as many volumes as the others, which is what the [`Leveler`](crate::Leveler) keeps to. Within that,
+//! busy volumes are swapped for quiet ones. Replicas are spread so that the disks fill evenly (`journal/balance.md`).
 
 use std::collections::BTreeMap;
 
@@ -61,6 +61,62 @@ impl Target {
     }
 }
 
+/// Nodes whose loads differ by fewer calls a second than this, or by less than `1 / LOAD_SLACK` of the greater, count as even.
+const LOAD_GAP_MIN: u64 = 200;
+const LOAD_SLACK: u64 = 5;
+/// A copy counts once more for each `1 / BYTES_STEPS` of an equal share of a disk. So nearly empty volumes go by number alone.
+const BYTES_STEPS: u64 = 32;
+
+/// What is known of the volumes and the disks. With nothing, all count the same.
+#[derive(Clone, Debug, Default)]
+pub struct Weights {
+    /// Each volume's calls a second.
+    pub calls: BTreeMap<VolumeId, u64>,
+    /// Each volume's bytes.
+    pub bytes: BTreeMap<VolumeId, u64>,
+    /// The size of each node's disks. A node that is left out is taken to have the median.
+    pub disks: BTreeMap<NodeId, u64>,
+}
+
+/// How full the nodes' disks would be.
+struct Fill<'a> {
+    weights: &'a Weights,
+    median_disk: u64,
+    step: u64,
+    held: BTreeMap<NodeId, u64>,
+}
+
+impl<'a> Fill<'a> {
+    fn new(fleet: &Fleet, weights: &'a Weights, targets: &[Target]) -> Self {
+        let mut disks: Vec<_> = weights.disks.values().copied().collect();
+        disks.sort_unstable();
+        let median_disk = disks.get(disks.len() / 2).copied().unwrap_or(u64::MAX);
+        let share = (targets.len() * COPIES).div_ceil(fleet.active().count()).max(1) as u64;
+        let step = (median_disk / share / BYTES_STEPS).max(1);
+        let mut fill = Self { weights, median_disk, step, held: BTreeMap::new() };
+        for Target { volume, copies } in targets {
+            let weight = fill.weight(*volume);
+            copies.iter().for_each(|&node| *fill.held.entry(node).or_default() += weight);
+        }
+        fill
+    }
+
+    fn weight(&self, volume: VolumeId) -> u64 {
+        1 + self.weights.bytes.get(&volume).map_or(0, |bytes| bytes / self.step)
+    }
+
+    /// What a copy on a node adds to the sum of the squares of what the nodes hold, each divided by its disk. The `present` holder wins a tie.
+    fn cost(&self, node: NodeId, weight: u64, present: NodeId) -> usize {
+        let disk = self.weights.disks.get(&node).map_or(self.median_disk, |&it| it.max(1));
+        // Disks that differ by a few hundredths are alike.
+        let scale = ((32 * u128::from(self.median_disk) / u128::from(disk)).div_ceil(2))
+            .clamp(1, 1024) as u64;
+        let others =
+            self.held.get(&node).copied().unwrap_or(0) - if node == present { weight } else { 0 };
+        (2 * scale * (2 * others + weight) + u64::from(node != present)) as usize
+    }
+}
+
 /// How many of something each node has.
 #[derive(Default)]
 struct Counts(BTreeMap<NodeId, usize>);
@@ -81,7 +137,7 @@ impl Counts {
 
 /// The moves after which the nodes that may lead have equal shares to within one, and the replicas are in
 /// the sites, racks and groups that they should be, evenly. Once they are made, it asks for no more.
-pub fn rebalance(fleet: &Fleet, placements: &[Placement]) -> Vec<Target> {
+pub fn rebalance(fleet: &Fleet, placements: &[Placement], weights: &Weights) -> Vec<Target> {
     if fleet.active().count() < COPIES || fleet.leaders().next().is_none() {
         return Vec::new();
     }
@@ -89,10 +145,10 @@ pub fn rebalance(fleet: &Fleet, placements: &[Placement]) -> Vec<Target> {
     let primaries = spread_primaries(fleet, &placements);
     let mut targets: Vec<_> =
         placements.iter().zip(primaries).map(|(now, to)| Target::led_by(fleet, now, to)).collect();
-    let mut held = Counts::default();
-    targets.iter().flat_map(|target| &target.copies).for_each(|&node| held.add(node));
+    let mut fill = Fill::new(fleet, weights, &targets);
     // Each change corrects a fault of placement or narrows a gap in load, so this ends.
-    while targets.iter_mut().filter_map(|target| improve(fleet, target, &mut held)).count() > 0 {}
+    while targets.iter_mut().filter_map(|target| improve(fleet, target, &mut fill)).count() > 0 {}
+    spread_load(fleet, &mut targets, weights);
     let moves = targets.into_iter().zip(placements);
     moves.filter(|(target, now)| target.next_step(fleet, now).is_some()).map(|(to, _)| to).collect()
 }
@@ -130,18 +186,59 @@ fn spread_primaries(fleet: &Fleet, placements: &[&Placement]) -> Vec<NodeId> {
 }
 
 /// Replaces one of a target's replicas, if another node is better by more than a tie.
-fn improve(fleet: &Fleet, target: &mut Target, held: &mut Counts) -> Option<()> {
+fn improve(fleet: &Fleet, target: &mut Target, fill: &mut Fill) -> Option<()> {
+    let weight = fill.weight(target.volume);
     (1..target.copies.len()).find_map(|slot| {
         let mut kept = target.copies.clone();
         let present = kept.remove(slot);
-        // It does not count this copy against itself, and wins a tie.
-        let cost = |node| {
-            Some(if node == present { 2 * held.of(node) - 2 } else { 2 * held.of(node) + 1 })
-        };
+        let cost = |node| Some(fill.cost(node, weight, present));
         let best = fleet.choose(target.volume, &kept, cost).filter(|&best| best != present)?;
         target.copies[slot] = best;
-        held.remove(present);
-        held.add(best);
+        *fill.held.entry(present).or_default() -= weight;
+        *fill.held.entry(best).or_default() += weight;
         Some(())
     })
+}
+
+/// Has busy nodes swap volumes with quieter ones. Both must have a copy of both volumes, so that nothing is copied.
+fn spread_load(fleet: &Fleet, targets: &mut [Target], weights: &Weights) {
+    let calls: Vec<_> =
+        targets.iter().map(|it| weights.calls.get(&it.volume).copied().unwrap_or(0)).collect();
+    let mut led = BTreeMap::<NodeId, Vec<usize>>::new();
+    for (at, target) in targets.iter().enumerate() {
+        led.entry(target.copies[0]).or_default().push(at);
+    }
+    led.retain(|&node, _| fleet.may_lead(node));
+    let load_of = |led: &[usize]| led.iter().map(|&at| calls[at]).sum::<u64>();
+    let mut loads: BTreeMap<_, _> = led.iter().map(|(&node, led)| (node, load_of(led))).collect();
+    let nodes: Vec<_> = led.keys().copied().collect();
+    let mut swap = |&busy: &NodeId| {
+        let peers = led[&busy]
+            .iter()
+            .flat_map(|&at| targets[at].copies[1..].iter().map(move |&it| (at, it)));
+        let pairs = peers.flat_map(|(given, peer)| {
+            led.get(&peer).into_iter().flatten().map(move |&taken| (given, peer, taken))
+        });
+        let worth = LOAD_GAP_MIN.max(loads[&busy] / LOAD_SLACK);
+        let gain = |(given, peer, taken): (usize, NodeId, usize)| {
+            let (gap, shift) =
+                (loads[&busy].checked_sub(loads[&peer])?, calls[given].checked_sub(calls[taken])?);
+            // The greater of the two loads falls by this much.
+            let gain = shift.min(gap.checked_sub(shift)?);
+            let is_worth_it =
+                gap >= worth && gain >= worth / 4 && targets[taken].copies.contains(&busy);
+            is_worth_it.then_some((gain, given, peer, taken))
+        };
+        let (_, given, peer, taken) = pairs.filter_map(gain).max()?;
+        for (at, replaced, to) in [(given, taken, peer), (taken, given, busy)] {
+            targets[at].copies.sort_by_key(|&node| node != to);
+            let led = led.get_mut(&to).expect("both lead");
+            led.retain(|&it| it != replaced);
+            led.push(at);
+            loads.insert(to, load_of(led));
+        }
+        Some(())
+    };
+    // Each swap lowers the sum of the squares of the loads, so this ends.
+    while nodes.iter().filter_map(&mut swap).count() > 0 {}
 }

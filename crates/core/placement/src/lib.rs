@@ -19,7 +19,7 @@ mod leveler;
 mod planner;
 mod probes;
 
-pub use balance::{Step, Target, rebalance};
+pub use balance::{Step, Target, Weights, rebalance};
 pub use fleet::Fleet;
 pub use leveler::Leveler;
 pub use planner::{Order, Planner, successor};

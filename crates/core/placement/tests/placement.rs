@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use emberfs_placement::{Fleet, Order, Planner, Step, rebalance};
+use emberfs_placement::{Fleet, Order, Planner, Step, Weights, rebalance};
 use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus, WaitingFor};
 use emberfs_types::{Instant, Member, MemberState, NodeId, Placement, VolumeId};
 
@@ -39,8 +39,12 @@ fn is_in_three_racks(fleet: &Fleet, placement: &Placement) -> bool {
 
 /// Takes every step, as a primary would. Returns how many copies were made.
 fn settle(fleet: &Fleet, placements: &mut [Placement]) -> usize {
+    settle_with(fleet, placements, &Weights::default())
+}
+
+fn settle_with(fleet: &Fleet, placements: &mut [Placement], weights: &Weights) -> usize {
     let mut copied = 0;
-    for target in rebalance(fleet, placements) {
+    for target in rebalance(fleet, placements, weights) {
         let placement = &mut placements[target.volume.0 as usize];
         while let Some(step) = target.next_step(fleet, placement) {
             match step {
@@ -92,7 +96,7 @@ fn rebalancing_evens_out_any_growth_or_drain_and_then_asks_for_nothing() {
             assert!(shares.last().unwrap() - shares.first().unwrap() <= 1, "{shares:?}");
             assert!(placements.iter().all(|it| is_in_three_racks(&fleet, it)));
             assert!(placements.iter().flat_map(|it| &it.copies).all(|&node| fleet.is_active(node)));
-            assert_eq!(rebalance(&fleet, &placements), []);
+            assert_eq!(rebalance(&fleet, &placements, &Weights::default()), []);
         }
     }
 }
@@ -310,4 +314,64 @@ fn a_bare_copy_is_never_replaced_by_itself() {
     }
     begin_rebuilds(&mut planner, &fleet, &mut copies);
     assert!(copies.iter().all(|copy| copy.joining == Some(NodeId(4))));
+}
+
+/// The least and the most that a node has of something.
+fn range_of(amounts: impl Iterator<Item = (NodeId, u64)>) -> (u64, u64) {
+    let mut sums = BTreeMap::<_, u64>::new();
+    amounts.for_each(|(node, amount)| *sums.entry(node).or_default() += amount);
+    (*sums.values().min().unwrap(), *sums.values().max().unwrap())
+}
+
+/// From 1 to 100, and mostly small.
+fn skewed(volume: VolumeId) -> u64 {
+    let mixed = u64::from(volume.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    1 + (((mixed * mixed) >> 20) % 100).pow(3) / 10_000
+}
+
+#[test]
+fn busy_volumes_are_swapped_for_quiet_ones_without_copying_anything() {
+    for (nodes, volumes) in [(6, 48), (1200, 9600)] {
+        let fleet = Fleet::new(&members(nodes, 2));
+        let mut placements = populate(&fleet, nodes, volumes);
+        settle(&fleet, &mut placements);
+        let calls = placements.iter().map(|it| (it.volume, 20 * skewed(it.volume))).collect();
+        let weights = Weights { calls, ..Weights::default() };
+        let load = |all: &[Placement]| {
+            range_of(all.iter().map(|it| (it.primary, weights.calls[&it.volume])))
+        };
+        let before = load(&placements);
+        assert_eq!(settle_with(&fleet, &mut placements, &weights), 0);
+        let after = load(&placements);
+        println!("{nodes} nodes: {before:?} calls a second, and then {after:?}");
+        assert!(after.1 - after.0 < (before.1 - before.0) * 2 / 3, "{before:?} {after:?}");
+        assert_eq!(range_of(placements.iter().map(|it| (it.primary, 1))), (8, 8));
+        assert_eq!(rebalance(&fleet, &placements, &weights), []);
+    }
+}
+
+#[test]
+fn replicas_go_by_their_bytes_and_by_the_size_of_the_disks() {
+    for (nodes, volumes) in [(12, 96), (1200, 9600)] {
+        let fleet = Fleet::new(&members(nodes, 2));
+        let mut placements = populate(&fleet, nodes, volumes);
+        let bytes = placements.iter().map(|it| (it.volume, skewed(it.volume) << 36)).collect();
+        let disks =
+            fleet.active().map(|node| (node, if node.0 % 4 == 0 { 150 << 40 } else { 75 << 40 }));
+        let weights = Weights { bytes, disks: disks.collect(), ..Weights::default() };
+        let fill = |all: &[Placement]| {
+            let copies = all.iter().flat_map(|it| it.copies.iter().map(|&node| (node, it.volume)));
+            let (least, most) = range_of(copies.map(|(node, it)| {
+                (node, (weights.bytes[&it] >> 20) * 100_000 / (weights.disks[&node] >> 20))
+            }));
+            (least / 1000, most / 1000)
+        };
+        let before = fill(&placements);
+        let copied = settle_with(&fleet, &mut placements, &weights);
+        let after = fill(&placements);
+        println!("{nodes} nodes: {before:?} per cent full, and {after:?} after {copied} copies");
+        assert!(after.1 - after.0 < (before.1 - before.0) / 2, "{before:?} {after:?}");
+        assert!(placements.iter().all(|it| is_in_three_racks(&fleet, it)));
+        assert_eq!(rebalance(&fleet, &placements, &weights), []);
+    }
 }

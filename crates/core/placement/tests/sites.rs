@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use emberfs_placement::{Fleet, Leveler, Order, Planner, Step, rebalance};
+use emberfs_placement::{Fleet, Leveler, Order, Planner, Step, Weights, rebalance};
 use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus, WaitingFor};
 use emberfs_types::{Epoch, Instant, Member, MemberState, NodeId, Placement, VolumeId};
 
@@ -401,7 +401,7 @@ fn no_step_of_a_rebalance_puts_two_copies_in_one_site() {
     for (before, after) in [(3, 6), (6, 13), (48, 96), (50, 144)] {
         let mut placements = populate(&Fleet::new(&members(before)), before, after * 8);
         let fleet = Fleet::new(&members(after));
-        for target in rebalance(&fleet, &placements) {
+        for target in rebalance(&fleet, &placements, &Weights::default()) {
             let placement = &mut placements[target.volume.0 as usize];
             while let Some(step) = target.next_step(&fleet, placement) {
                 take(placement, step);
@@ -411,7 +411,7 @@ fn no_step_of_a_rebalance_puts_two_copies_in_one_site() {
         assert!(
             fleet.active().all(|k| placements.iter().filter(|it| it.primary == k).count() == 8)
         );
-        assert_eq!(rebalance(&fleet, &placements), []);
+        assert_eq!(rebalance(&fleet, &placements, &Weights::default()), []);
     }
 }
 
@@ -421,7 +421,7 @@ fn rebalancing_a_fleet_that_has_been_given_sites_puts_a_copy_in_each() {
     let (mut placements, fleet) =
         (populate(&Fleet::new(&plain), 60, 480), Fleet::new(&members(60)));
     assert!(!placements.iter().all(|it| is_in_every_site(&it.copies)));
-    for target in rebalance(&fleet, &placements) {
+    for target in rebalance(&fleet, &placements, &Weights::default()) {
         let placement = &mut placements[target.volume.0 as usize];
         while let Some(step) = target.next_step(&fleet, placement) {
             take(placement, step);

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use emberfs_types::{
-    Block, Damage, Entry, Index, Inode, InodeId, Kind, MetaKey, Name, Position, Timestamp, Trash,
-    VolumeId,
+    Block, Cookie, Damage, Entry, Index, Inode, InodeId, Kind, MetaKey, Name, Position, Timestamp,
+    Trash, VolumeId,
 };
 
 use crate::changed::{self, Changed};
@@ -139,8 +139,18 @@ impl<V: View> VolumeSnapshot<V> {
         dir: InodeId,
         after: Option<&Name>,
     ) -> Result<Vec<(Name, Entry)>, Damage> {
-        let keys = key::listing(self.volume, dir, after);
-        self.page(key::borrow(&keys), |key, value| {
+        self.entries_in(&key::listing(self.volume, dir, after))
+    }
+
+    /// The same from a cookie on.
+    pub fn entries_from(&self, dir: InodeId, first: Cookie) -> Result<Vec<(Name, Entry)>, Damage> {
+        self.entries_in(
+            &(key::cookie(self.volume, dir, first)..key::listing(self.volume, dir, None).end),
+        )
+    }
+
+    fn entries_in(&self, keys: &Range<key::Key>) -> Result<Vec<(Name, Entry)>, Damage> {
+        self.page(key::borrow(keys), |key, value| {
             Ok(Some((key::name_of(key)?, key::decode(value)?)))
         })
     }

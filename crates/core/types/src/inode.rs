@@ -246,6 +246,15 @@ impl NameHint {
         self.0 >> 10
     }
 
+    /// The numbers that have that hash, in order. The multiplier is the golden ratio's, so each follows the last by a Fibonacci number.
+    pub fn directories(self) -> impl Iterator<Item = InodeId> {
+        const STEPS: [u64; 5] = [832_040, 1_346_269, 2_178_309, 3_524_578, 5_702_887];
+        let fits = move |id: &InodeId| Self::hash(*id) == self.dir_hash();
+        let next =
+            move |last: &InodeId| STEPS.map(|step| InodeId(last.0 + step)).into_iter().find(fits);
+        std::iter::successors((0..=STEPS[4]).map(InodeId).find(fits), next)
+    }
+
     /// The part of that directory's listing in which the name lies.
     pub fn cookies(self) -> std::ops::Range<Cookie> {
         let top = u64::from(self.0 >> 2 & 0xff);
@@ -316,4 +325,21 @@ pub struct Entry {
     pub inode: InodeId,
     /// Its type, so that a listing need not read the inode.
     pub kind: Kind,
+}
+
+#[test]
+fn a_hint_leads_to_every_directory_that_has_its_hash() {
+    // The first has the one hash that stands for two.
+    for dir in [0, 1, 40_003, 1 << 20, 29_999_999].map(InodeId) {
+        let hint = NameHint::new(dir, &Name::new(b"name").unwrap());
+        let all = (0..30_000_000).map(InodeId).filter(|&it| NameHint::hash(it) == hint.dir_hash());
+        assert!(all.eq(hint.directories().take_while(|it| it.0 < 30_000_000)));
+    }
+    let far = InodeId(1 << 38);
+    assert!(
+        NameHint::new(far, &Name::new(b"name").unwrap())
+            .directories()
+            .take(1 << 17)
+            .any(|it| it == far)
+    );
 }

@@ -68,6 +68,8 @@ pub enum Control {
     Withdrawals(Vec<(NodeId, u32)>),
     /// An operator has chosen the receiver to lead this volume. Version 5.
     Chosen(VolumeId),
+    /// Asks for a page of a list from a copy's index. The reply is [`Self::Usage`]. Version 5.
+    WantsPage(emberfs_admin::usage::PageQuery),
 }
 
 #[test]

@@ -1,8 +1,9 @@
-//! Answers `emberfs du` from the index of this node's copies. No engine thread takes part.
+//! Answers `emberfs du` and `top` from the index of this node's copies. No engine thread takes part.
 //!
 //! The command polls its own node, which passes each poll on to a node with a copy and remembers the last
 //! reply. So any message may be lost.
 
+mod paths;
 mod scan;
 
 use std::collections::VecDeque;
@@ -11,9 +12,10 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use emberfs_admin::usage::{Progress, Query, Report};
+use emberfs_admin::usage::{List, PageQuery, Progress, Query, Report, TOP_MAX};
 use emberfs_admin::{self as admin, Request, Response};
 use emberfs_rocks::Snapshots;
+use emberfs_types::VolumeId;
 
 const NICE: i32 = 19;
 const RUNNING_MAX: usize = 4;
@@ -21,13 +23,21 @@ const RUNNING_MAX: usize = 4;
 const KEPT_MAX: usize = 256;
 const DIGEST_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(10);
+/// A scan that has ended is forgotten once nobody has asked for it for this long, since its list may be large.
+const KEPT_FOR: Duration = Duration::from_secs(20);
 
 type Outcome = Arc<OnceLock<Result<Report, String>>>;
+
+struct Scan {
+    id: u64,
+    asked: Instant,
+    outcome: Outcome,
+}
 
 pub struct UsageScans {
     snapshots: Snapshots,
     runtime_dir: PathBuf,
-    scans: VecDeque<(u64, Outcome)>,
+    scans: VecDeque<Scan>,
     replies: VecDeque<(u64, Progress)>,
 }
 
@@ -36,27 +46,51 @@ impl UsageScans {
         Self { snapshots, runtime_dir, scans: VecDeque::new(), replies: VecDeque::new() }
     }
 
-    /// Starts the scan, unless it has been started or too many are running.
-    pub fn handle_query(&mut self, query: Query) -> Progress {
-        if let Some((_, outcome)) = self.scans.iter().find(|(id, _)| *id == query.id) {
-            return outcome.get().cloned();
+    pub fn handle_query(&mut self, Query { id, dir, depth, top }: Query) -> Progress {
+        let (list, count) = (List::Directories(dir.inode, depth), top.min(TOP_MAX).into());
+        self.rows(PageQuery { id, page: 0, volume: dir.volume, list }, count)
+    }
+
+    pub fn handle_page_query(&mut self, query: PageQuery) -> Progress {
+        self.rows(query, TOP_MAX.into())
+    }
+
+    /// Gives a page of so many rows. It first starts the scan, unless that has been done or too many are running.
+    fn rows(&mut self, query: PageQuery, count: usize) -> Progress {
+        let PageQuery { id, page, volume, list } = query;
+        if let Some(scan) = self.scans.iter_mut().find(|it| it.id == id) {
+            scan.asked = Instant::now();
+            let cut = |Report { total, largest, trash }: &Report| {
+                let rows = largest.iter().skip(page as usize * count).take(count);
+                Report { total: *total, largest: rows.cloned().collect(), trash: *trash }
+            };
+            return Some(scan.outcome.get()?.as_ref().map(cut).map_err(String::clone));
+        } else if page > 0 {
+            // The rows of a new scan would not follow on.
+            return Some(Err("it has restarted, or has given up waiting; try again".into()));
         }
-        let has_ended = |(_, outcome): &(u64, Outcome)| outcome.get().is_some();
+        let has_ended = |scan: &Scan| scan.outcome.get().is_some();
         if self.scans.iter().filter(|it| !has_ended(it)).count() == RUNNING_MAX {
             return None;
         }
         if self.scans.len() == KEPT_MAX {
-            self.scans.remove(self.scans.iter().position(has_ended).expect("few are running"));
+            let ended = self.scans.iter().enumerate().filter(|it| has_ended(it.1));
+            self.scans.remove(ended.min_by_key(|it| it.1.asked).expect("few are running").0);
         }
         let outcome = Outcome::default();
         let (snapshots, dir, slot) =
             (self.snapshots.clone(), self.runtime_dir.clone(), Arc::clone(&outcome));
-        let work = move || _ = slot.set(run(&snapshots, &dir, query));
+        let work = move || _ = slot.set(run(&snapshots, &dir, volume, &list));
         if let Err(error) = thread::Builder::new().name("du".into()).spawn(work) {
             return Some(Err(error.to_string()));
         }
-        self.scans.push_back((query.id, outcome));
+        self.scans.push_back(Scan { id, asked: Instant::now(), outcome });
         None
+    }
+
+    /// To be called now and then.
+    pub fn forget_old(&mut self) {
+        self.scans.retain(|it| it.outcome.get().is_none() || it.asked.elapsed() < KEPT_FOR);
     }
 
     pub fn handle_reply(&mut self, id: u64, progress: Progress) {
@@ -73,18 +107,27 @@ impl UsageScans {
 }
 
 /// Scans a snapshot that has all that the copy knows to be committed.
-fn run(snapshots: &Snapshots, runtime_dir: &Path, query: Query) -> Result<Report, String> {
+fn run(
+    snapshots: &Snapshots,
+    runtime_dir: &Path,
+    volume: VolumeId,
+    list: &List,
+) -> Result<Report, String> {
     _ = rustix::process::nice(NICE);
     let Ok(Response::Status(status)) = admin::ask_at(runtime_dir, &Request::Status) else {
         return Err("it is too busy to answer".into());
     };
-    let (volume, began) = (query.dir.volume, Instant::now());
+    let began = Instant::now();
     let copy = status.engine.replication.volumes.iter().find(|it| it.volume == volume);
     let committed = copy.ok_or("it has no copy of the volume")?.committed;
     while began.elapsed() < DIGEST_TIMEOUT {
         let snapshot = snapshots.take(volume).map_err(|damage| damage.to_string())?;
         if let Some(snapshot) = snapshot.filter(|it| it.position().index >= committed) {
-            return scan::measure(&snapshot, query).map_err(|damage| damage.to_string());
+            let report = match *list {
+                List::Directories(dir, depth) => scan::measure(&snapshot, dir, depth),
+                List::Paths(ref inodes) => paths::find(&snapshot, inodes),
+            };
+            return report.map_err(|damage| damage.to_string());
         }
         thread::sleep(POLL);
     }

@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 
-use emberfs_admin::usage::{DEPTH_MAX, Query, Report, TOP_MAX};
+use emberfs_admin::usage::{DEPTH_MAX, Report};
 use emberfs_store::{View, VolumeSnapshot};
 use emberfs_types::{Damage, InodeId, Kind, Usage};
 
@@ -14,9 +14,13 @@ struct Row {
     usage: Usage,
 }
 
-pub fn measure<V: View>(snapshot: &VolumeSnapshot<V>, query: Query) -> Result<Report, Damage> {
+pub fn measure<V: View>(
+    snapshot: &VolumeSnapshot<V>,
+    dir: InodeId,
+    depth: u8,
+) -> Result<Report, Damage> {
     let mut rows = vec![Row { parent: 0, path: Vec::new(), usage: Usage::default() }];
-    let mut files = list(snapshot, query, &mut rows)?;
+    let mut files = list(snapshot, (dir, depth), &mut rows)?;
     files.sort_unstable();
     files.dedup_by_key(|&mut (inode, _)| inode);
 
@@ -37,7 +41,6 @@ pub fn measure<V: View>(snapshot: &VolumeSnapshot<V>, query: Query) -> Result<Re
     }
     let total = rows.swap_remove(0).usage;
     rows.sort_by_key(|row| Reverse((row.usage.bytes, row.usage.files)));
-    rows.truncate(query.top.min(TOP_MAX).into());
     let largest = rows.into_iter().map(|row| (row.path, row.usage)).collect();
     Ok(Report { total, largest, trash: snapshot.trash()?.unwrap_or_default().held })
 }
@@ -45,11 +48,10 @@ pub fn measure<V: View>(snapshot: &VolumeSnapshot<V>, query: Query) -> Result<Re
 /// Adds a row for each directory within the depth, and returns the inode and the row of every name.
 fn list<V: View>(
     snapshot: &VolumeSnapshot<V>,
-    query: Query,
+    (top, depth): (InodeId, u8),
     rows: &mut Vec<Row>,
 ) -> Result<Vec<(InodeId, usize)>, Damage> {
-    let (mut files, mut waiting) =
-        (Vec::new(), vec![(query.dir.inode, 0, query.depth.min(DEPTH_MAX))]);
+    let (mut files, mut waiting) = (Vec::new(), vec![(top, 0, depth.min(DEPTH_MAX))]);
     while let Some((dir, row, depth_left)) = waiting.pop() {
         let mut page = snapshot.entries(dir, None)?;
         while let Some((last, _)) = page.last() {

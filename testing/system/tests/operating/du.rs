@@ -38,7 +38,27 @@ fn du_ranks_the_homes_of_volumes_that_other_nodes_lead() {
     wait_for("the last writes", || (du("", "--top=4") == expected).then_some(()))
         .unwrap_or_else(|_| panic!("{}", du("", "--top=4")));
     assert_eq!(du("2/ada", "--depth=1")["largest"], json!([row("2/ada/cur", 2, 2)]));
+    let lines = cluster.emberfs(&[&"du", &"--all", &mail]).unwrap();
+    let mut all: Vec<Value> = lines.lines().map(|it| serde_json::from_str(it).unwrap()).collect();
+    all.sort_by_key(|it| it["path"].to_string());
+    let homes =
+        [row("2/ada", 2, 3), row("2/bob", 1, 2), row("3", 1100, 1101), row("3/eve", 1100, 1100)];
+    assert_eq!(all, [&[row("2", 3, 7)][..], &homes].concat());
     expect(cluster.command().arg("du").arg(&mail), 0, &["8.0 KiB", "2/ada\n", "in the trash"]);
     expect(cluster.command().arg("du").arg(mail.join("2/bob/1")), 1, &["not a directory"]);
     expect(cluster.command().arg("du").arg(mail.join("4")), 1, &["does not exist"]);
+}
+
+#[test]
+fn du_all_lists_each_of_more_homes_than_fit_in_one_answer() {
+    let cluster = healthy_cluster();
+    let mail = cluster.mount(2).join("mail");
+    cluster.emberfs(&[&"volume", &"create", &"--primary=1", &mail]).unwrap();
+    let mut shell = Command::new(*emberfs_system::EMBERFS);
+    shell.args(["exec", "sh", "-ec", "seq 2000 | xargs mkdir"]);
+    expect(shell.current_dir(cluster.mount(1).join("mail")), 0, &[]);
+    let lines = cluster.emberfs(&[&"du", &"--all", &mail]).unwrap();
+    let distinct: std::collections::BTreeSet<_> = lines.lines().collect();
+    assert_eq!((lines.lines().count(), distinct.len()), (2000, 2000));
+    expect(cluster.command().args(["du", "--all", "--top=3"]).arg(&mail), 2, &["cannot be used"]);
 }

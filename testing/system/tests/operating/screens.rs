@@ -98,3 +98,41 @@ fn top_names_a_busy_file_that_nobody_has_open() {
     };
     while_repeating(change, || wait_for("the file's path", look).unwrap());
 }
+
+#[test]
+fn top_and_the_metrics_name_the_busy_volume_and_its_home() {
+    let cluster = healthy_cluster();
+    let mail = cluster.mount(1).join("mail");
+    cluster.emberfs(&[&"volume", &"create", &"--primary=2", &mail]).unwrap();
+    fs::create_dir_all(mail.join("ada/cur")).unwrap();
+    let deliver =
+        |n: u64| emberfs_harness::deliver(&mail.join(format!("ada/cur/{n}")), b"mail").unwrap();
+    let top = |options: &[&str]| -> serde_json::Value {
+        let json =
+            expect(cluster.command().args(["top", "--json"]).args(options).arg(&mail), 0, &[]);
+        serde_json::from_str(&json).unwrap()
+    };
+    let is_busy = |row: &serde_json::Value| {
+        row["fsyncs"].as_u64() > Some(0) && row["written_bytes"].as_u64() > Some(0)
+    };
+    let [home, volume] = while_repeating(deliver, || {
+        [("homes", &[][..]), ("volumes", &["--cluster"])].map(|(table, options)| {
+            wait_for("a second with traffic", || {
+                Some(top(options)[table][0].take()).filter(is_busy)
+            })
+            .unwrap()
+        })
+    });
+    assert_eq!(home["path"], "/mail/ada");
+    assert_eq!((&volume["path"], &volume["node"]), (&"/mail".into(), &2.into()));
+    expect(cluster.command().args(["top", "--cluster"]).arg(&mail), 0, &["VOLUME", "  /mail\n"]);
+
+    let written = 4 * fs::read_dir(mail.join("ada/cur")).unwrap().count();
+    let mut link = std::net::TcpStream::connect(cluster.http(2).unwrap()).unwrap();
+    link.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    let page = std::io::read_to_string(link).unwrap();
+    let line = page
+        .lines()
+        .find(|it| it.starts_with("emberfs_volume_written_bytes_total") && it.contains("/mail"));
+    assert!(line.unwrap().ends_with(&format!(" {written}")), "{line:?} for {written} bytes");
+}

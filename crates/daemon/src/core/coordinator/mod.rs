@@ -204,6 +204,7 @@ impl Coordinator {
                 self.ask_for_withdrawals(now);
                 self.announce_revocations(now);
                 self.slow_disks.update();
+                self.usage_scans.forget_old();
                 self.plan(now);
                 self.finish_junctions(now);
             }
@@ -320,6 +321,10 @@ impl Coordinator {
             Control::WantsUsage(query) => {
                 let progress = self.usage_scans.handle_query(query);
                 self.send(from, Control::Usage(query.id, progress));
+            }
+            Control::WantsPage(query) => {
+                let (id, progress) = (query.reply_id(), self.usage_scans.handle_page_query(query));
+                self.send(from, Control::Usage(id, progress));
             }
             Control::Usage(id, progress) => self.usage_scans.handle_reply(id, progress),
             Control::WantsWithdrawals(nodes) => self.report_withdrawals(from, &nodes),
