@@ -27,3 +27,25 @@ A node gets back its share, and not the same volumes.
 ## Uneven racks
 
 With racks of 2, 2 and 1 servers, the lone one held all 18 volumes and the others 9. No move can help, so `status --cluster` and `rebalance` say so, from a ratio of 1.5 on. They compute it from the racks' sizes alone.
+
+## The attack
+
+Another reviewer ran 16 writers that held locks in 8 volumes, through a kill, a restart, a cordon and its end. Each took 3 to 5 moves, none was undone, and no call failed.
+
+## Load and bytes
+
+`rebalance` counted volumes, so a node with a mailing list's volume led as many others as its peers, and a disk of half the size got as many copies.
+
+**Load** moves only by swaps, between two nodes that have both volumes. Giving a busy node fewer volumes would be better for a very busy one, but the leveler would undo it. A swap needs a gap of 200 calls a second and a fifth of the load,
+so that noise moves nothing. The rate is each primary's mean of five to ten minutes. Two surveys some seconds apart would have caught one burst, and a mean since the promotion would have compared a day with a night.
+
+**Bytes** replace the count of copies in the search that was there. A copy weighs one, and one more for each 32nd of an equal share of a disk. So a new cluster is spread by number, as before.
+
+These are from `tests/placement.rs`, with eight volumes for each node, whose sizes and loads differ by up to a hundred times. A quarter of the disks are twice as large.
+
+| nodes | a node's calls a second, before and after | its disk's fill, before and after | copies moved |
+| --- | --- | --- | --- |
+| 6 for load, 12 for bytes | 2,460 to 6,160; 3,800 to 4,220 | 17 to 68%; 39 to 41% | 90 of 288 |
+| 1,200 | 640 to 9,160; 2,380 to 6,020 | 11 to 89%; 28 to 52% | 8,689 of 28,800 |
+
+Neither moves anything from one group to another, which probably explains what remains at 1,200 nodes.

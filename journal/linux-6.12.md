@@ -43,3 +43,11 @@ the daemon's exit waits with it. Closing the window would take a process that on
 | `PIDFD_GET_INFO` | Each of the library's calls on a path reads `/proc`. `doctor` warns. |
 | Connectable file handles ([VL3b](bugs/vl3-watch-below-a-removed-directory.md)) | The notifier learns a dentry's parent from a fanotify event, which costs the watch one more `IN_ATTRIB`. |
 | fanotify's choice of error | The gate gives `EPERM` in place of `EIO`. |
+
+## The attack
+
+Another reviewer sent 1,680 descriptors to all the sockets as an ordinary user, with the newer features hidden: as the first byte, within a request, after one, and as urgent data. None leaked, and `status` took 0.02 s.
+With a lingering socket in a paused daemon's backlog, a killed daemon was replaced in 0.57 s, against 0.05 s without. The linger was 2 s, and we do not know what the half second went on.
+
+By reading, it found two ways in which a user can still cost the node time. With about 1,000 connections open, each `accept` may wait for one run of the collector, which closes nothing itself.
+And while a user keeps the kernel's closing thread waiting, the connections of a killed daemon stay open. Their clients then wait for their own time limits, and a subscriber of `events.sock` for the user.
