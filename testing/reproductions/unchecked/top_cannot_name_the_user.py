@@ -4,7 +4,10 @@
 Usage: SCRIPT BINARIES WORK [--control]
 Right: the busiest files, of five users, are shown by their paths. Control: the volume has 20 users.
 """
-import subprocess, sys, time
+import subprocess
+import sys
+import time
+
 import small_cluster as rig
 
 PROGRAM = """

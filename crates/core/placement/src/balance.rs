@@ -96,7 +96,9 @@ impl<'a> Fill<'a> {
         let mut fill = Self { weights, median_disk, step, held: BTreeMap::new() };
         for Target { volume, copies } in targets {
             let weight = fill.weight(*volume);
-            copies.iter().for_each(|&node| *fill.held.entry(node).or_default() += weight);
+            for &node in copies {
+                *fill.held.entry(node).or_default() += weight;
+            }
         }
         fill
     }

@@ -182,7 +182,7 @@ impl World {
 fn take(placement: &mut Placement, step: Step) {
     match step {
         Step::HandOver(successor) => {
-            (placement.primary, placement.epoch.0) = (successor, placement.epoch.0 + 1)
+            (placement.primary, placement.epoch.0) = (successor, placement.epoch.0 + 1);
         }
         Step::Replace { leaving, joining } => {
             assert!(leaving != placement.primary && !placement.copies.contains(&joining));

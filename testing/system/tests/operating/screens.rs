@@ -128,9 +128,9 @@ fn top_and_the_metrics_name_the_busy_volume_and_its_home() {
     expect(cluster.command().args(["top", "--cluster"]).arg(&mail), 0, &["VOLUME", "  /mail\n"]);
 
     let written = 4 * fs::read_dir(mail.join("ada/cur")).unwrap().count();
-    let mut link = std::net::TcpStream::connect(cluster.http(2).unwrap()).unwrap();
-    link.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-    let page = std::io::read_to_string(link).unwrap();
+    let mut socket = std::net::TcpStream::connect(cluster.http(2).unwrap()).unwrap();
+    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    let page = std::io::read_to_string(socket).unwrap();
     let line = page
         .lines()
         .find(|it| it.starts_with("emberfs_volume_written_bytes_total") && it.contains("/mail"));
