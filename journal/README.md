@@ -765,6 +765,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [ST5. A primary with a full disk neither repaired a block nor handed over](bugs/st5-full-primary-keeps-its-damage.md)
 - [J4. The library missed the threads of `SIGEV_THREAD`](bugs/j4-threads-of-notifications.md)
 - [RC1, RC4. A damaged inode or directory kept a node down, or without its copies](bugs/rc1-damaged-metadata.md)
+- [PB7. Servers whose names had only IPv6 addresses formed no cluster](bugs/pb7-names-with-only-ipv6.md)
+- [B5. `top` could not name the busy user](bugs/b5-top-cannot-name-the-user.md)
 - [RC1c. A salvage opened a dead table thousands of times](bugs/rc1c-dead-table-reopened.md)
 - [RC3. A flipped bit on one disk was written into the map](bugs/rc3-flipped-bit-reaches-the-map.md)
 - [CO3. The wait of the library's probe was not counted](bugs/co3-probe-is-not-counted.md)

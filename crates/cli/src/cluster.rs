@@ -18,9 +18,10 @@ use emberfs_types::{
 };
 use emberfs_types::{Member, MemberState};
 
+use crate::output::print_with;
 use crate::presence::absent;
 use crate::survey::Survey;
-use crate::{list, print, status};
+use crate::{list, status};
 
 /// A request can be lost, or given up by a primary whose replica lags.
 const REPEAT: Duration = Duration::from_millis(500);
@@ -194,7 +195,9 @@ impl Cluster {
         if is_dry_run {
             for (from, to) in &targets {
                 let copies = to.copies.iter().filter(|node| !from.copies.contains(node)).count();
-                print(&format!("Would move {}: {} ({copies} to copy).", from.path, describe(to)));
+                let text =
+                    format!("Would move {}: {} ({copies} to copy).", from.path, describe(to));
+                print_with(&text, facts(&from.path, to));
             }
             return Ok(());
         }
@@ -219,10 +222,11 @@ impl Cluster {
                     .with_context(|| format!("cannot move {path}"))?
                 {
                     arrived += 1;
-                    print(&format!(
-                        "[{arrived}/{total}] {path}: {}.",
-                        describe(&planned_move.target)
-                    ));
+                    let to = &planned_move.target;
+                    print_with(
+                        &format!("[{arrived}/{total}] {path}: {}.", describe(to)),
+                        facts(path, to),
+                    );
                 } else {
                     under_way.push(planned_move);
                 }
@@ -372,6 +376,10 @@ pub fn until_decided<T>(
         Err(error) if is_slow(&error.to_string()) => Err(error),
         decided => Ok(decided),
     })
+}
+
+fn facts(path: &str, Target { volume, copies }: &Target) -> serde_json::Value {
+    serde_json::json!({ "volume": volume, "path": path, "primary": copies[0], "replicas": copies[1..] })
 }
 
 fn describe(target: &Target) -> String {

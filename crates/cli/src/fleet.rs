@@ -15,9 +15,11 @@ use emberfs_admin::{self as admin, Request};
 use emberfs_placement::{COPIES, Fleet, Weights};
 use emberfs_types::{Member, MemberState, NodeId, Placement};
 use serde::Serialize;
+use serde_json::json;
 
 use crate::cluster::{Cluster, store_member};
 use crate::cluster_status::imbalance;
+use crate::output::print_with;
 use crate::status::or_only_mount;
 use crate::survey::Survey;
 use crate::{cordon, node_id, print};
@@ -212,14 +214,15 @@ impl Subject {
         let word = format!("{state:?}").to_lowercase();
         if self.dry_run {
             for placement in &held {
-                print(&format!("Would move its copy of {}.", placement.path));
+                let facts = json!({ "volume": placement.volume, "path": placement.path });
+                print_with(&format!("Would move its copy of {}.", placement.path), facts);
             }
             print(&format!("Node {node} would be {word}."));
             return Ok(());
         }
         let changed = Member { state, ..member.clone() }.replacing(Some(member));
         store_member(&*cluster.map, &changed)?;
-        print(&format!("Node {node} is {word}."));
+        print_with(&format!("Node {node} is {word}."), json!({ "node": node, "state": state }));
         if state == MemberState::Forgotten {
             print(&format!(
                 "Its files can undo this until `emberfs keys revoke {node}` has run, as it does with --remote."
@@ -312,7 +315,9 @@ fn follow_moves(cluster: &Cluster, node: NodeId, mut held: Vec<Placement>) -> Re
                 held.push(now);
             } else {
                 moved += 1;
-                print(&format!("[{moved}/{total}] {path} has left node {node}."));
+                let facts =
+                    json!({ "volume": volume, "path": path, "moved": moved, "total": total });
+                print_with(&format!("[{moved}/{total}] {path} has left node {node}."), facts);
             }
         }
     }

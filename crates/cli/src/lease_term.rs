@@ -8,7 +8,7 @@ use clap::Args;
 use emberfs_types::{LeaseTerm, LeaseTermChange, Member};
 
 use crate::cluster::{Cluster, with_retries};
-use crate::print;
+use crate::output::print_with;
 use crate::status::or_only_mount;
 
 #[derive(Args)]
@@ -41,7 +41,11 @@ impl LeaseTermCommand {
             self.set.is_none_or(|it| it == term),
             "another command has changed the map meanwhile; run this one again"
         );
-        print(&format!("The lease term is {} s.", term.duration().as_secs_f64()));
+        let seconds = term.duration().as_secs_f64();
+        print_with(
+            &format!("The lease term is {seconds} s."),
+            serde_json::json!({ "seconds": seconds }),
+        );
         Ok(())
     }
 }

@@ -36,10 +36,12 @@ mod links;
 mod manual;
 mod migrate;
 mod outage;
+mod output;
 mod paths;
 mod presence;
 mod remote;
 mod restore;
+mod roll;
 mod settings_checks;
 mod setup;
 mod show;
@@ -55,13 +57,14 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use emberfs_host::console;
 use emberfs_types::NodeId;
 use rustix::fs::Mode;
 use rustix::process::umask;
 
 pub use self::manual::write_pages as write_manual_pages;
+pub use self::output::print;
 pub use self::setup::{Tuning, etcd_settings};
 pub use self::status::expect_healthy;
 
@@ -143,6 +146,12 @@ enum Command {
     Node(fleet::Node),
     /// Spread the volumes evenly over the nodes, racks and sites, by their number, load and size
     Rebalance(fleet::Rebalance),
+    /// Reload, restart or upgrade the servers in turn, from the administrator's machine
+    ///
+    /// For each server, this waits for `ok-to-stop`, runs COMMAND there through ssh, and waits until the node
+    /// has a new daemon. It stops at the first failure. $EMBERFS_SSH replaces `ssh -l root`.
+    #[expect(clippy::doc_markdown, reason = "it is a help text")]
+    Roll(roll::Arguments),
     /// End an upgrade, by moving the cluster to the newest protocol version
     ///
     /// Until then, upgraded nodes send and store only what the previous release can read, and any
@@ -203,7 +212,7 @@ enum Command {
 
 /// Runs the command that the process's arguments give.
 pub fn main() -> ExitCode {
-    let Arguments { remote, command } = match Arguments::try_parse() {
+    let Arguments { remote, command } = match parse() {
         Ok(arguments) => arguments,
         Err(usage) => return show_usage(&usage),
     };
@@ -215,19 +224,30 @@ pub fn main() -> ExitCode {
     };
     let outcome = match (remote, command) {
         (Some(dir), Command::Keys(keys::Command::Reload { .. })) => remote::run(&dir, None),
-        // These need the authority's key, which is on this machine.
+        // These need the cluster's directory, which is on this machine.
         (None, command)
         | (
             _,
             command @ (Command::Init(_)
             | Command::Enroll(_)
             | Command::Keys(_)
+            | Command::Roll(_)
             | Command::Migrate(_)),
         ) => run(command),
         (Some(dir), Command::Node(command)) => remote::run(&dir, command.forgets()),
         (Some(dir), _) => remote::run(&dir, None),
     };
     exit_code_or(failure, outcome)
+}
+
+fn interface() -> clap::Command {
+    output::with_json_option(Arguments::command())
+}
+
+fn parse() -> Result<Arguments, clap::Error> {
+    let matches = interface().try_get_matches()?;
+    output::choose_format(&matches);
+    Arguments::from_arg_matches(&matches)
 }
 
 /// Prints the help, the version or a mistake in the arguments, and returns the code to exit with.
@@ -276,7 +296,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Du(arguments) => du::run(&arguments)?,
         Command::Top(arguments) => top::run(&arguments)?,
         Command::Completions { shell } => manual::print_completions(shell),
-        Command::Manual { dir } => manual::write_pages(Arguments::command(), &dir)?,
+        Command::Manual { dir } => manual::write_pages(interface(), &dir)?,
         Command::Locate(arguments) => volume::locate(&arguments)?,
         Command::Events { mount } => events::run(&status::or_only_mount(mount.as_deref())?)?,
         Command::Volume(command) => volume::run(command)?,
@@ -290,6 +310,7 @@ fn run(command: Command) -> Result<ExitCode> {
             return Ok(exit_code_or(code.unwrap_or(1), outcome));
         }
         Command::Rebalance(rebalance) => rebalance.run()?,
+        Command::Roll(arguments) => roll::run(&arguments)?,
         Command::Migrate(command) => command.run()?,
         Command::LeaseTerm(command) => command.run()?,
         Command::Finalize(finalize) => finalize.run()?,
@@ -309,11 +330,6 @@ pub fn node_id(text: &str) -> Result<NodeId, &'static str> {
 /// `2, 3`, for messages.
 pub fn list<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
     items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
-}
-
-/// Prints what may be long. A reader that stops early, such as `head`, is no error.
-pub fn print(text: &str) {
-    println!("{}", show::safe_lines(text.trim_end()));
 }
 
 /// The configuration that the Debian package's unit runs the node with, if this machine has one.

@@ -4,10 +4,9 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use clap::CommandFactory;
 use clap_complete::Shell;
 
-use crate::{Arguments, files, print};
+use crate::{files, interface, print};
 
 /// Writes a page for `command`, and one for each of its subcommands.
 pub fn write_pages(command: clap::Command, dir: &Path) -> Result<()> {
@@ -19,6 +18,6 @@ pub fn write_pages(command: clap::Command, dir: &Path) -> Result<()> {
 pub fn print_completions(shell: Shell) {
     // The generator would panic at a closed pipe.
     let mut script = Vec::new();
-    clap_complete::generate(shell, &mut Arguments::command(), "emberfs", &mut script);
+    clap_complete::generate(shell, &mut interface(), "emberfs", &mut script);
     print(&String::from_utf8_lossy(&script));
 }

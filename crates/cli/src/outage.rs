@@ -14,8 +14,10 @@ use clap::Args;
 use emberfs_admin::summary::Summary;
 use emberfs_admin::{self as admin, Request};
 use emberfs_types::{Member, MemberState, NodeId, Placement};
+use serde_json::json;
 
 use crate::cluster::{Cluster, store_member, with_retries};
+use crate::output::{print_facts, print_with};
 use crate::status::or_only_mount;
 use crate::survey::{SURVEYS_OF_CUT, Survey};
 use crate::{list, node_id, print};
@@ -199,10 +201,16 @@ impl OkToStop {
         let cluster = Cluster::for_reading(&self.scope.mount()?)?;
         let until = Instant::now() + Duration::from_secs(self.wait.into());
         while let Some(objection) = self.objection(&cluster)? {
-            ensure!(Instant::now() < until, "do not stop {}. {objection}", self.scope.name());
+            if Instant::now() >= until {
+                print_facts(&json!({ "ok": false, "message": objection }));
+                bail!("do not stop {}. {objection}", self.scope.name());
+            }
             thread::sleep(POLL);
         }
-        print(&format!("Every volume stays available without {}.", self.scope.name()));
+        print_with(
+            &format!("Every volume stays available without {}.", self.scope.name()),
+            json!({ "ok": true }),
+        );
         Ok(())
     }
 

@@ -25,14 +25,7 @@ use crate::times::without_zone;
 /// Replaces this process with ssh, so the exit code is the remote command's, or 255 if ssh fails.
 /// If the command forgets a node, this process stays, to revoke the node's certificates afterwards.
 pub fn run(dir: &Path, forgets: Option<NodeId>) -> Result<ExitCode> {
-    ensure!(
-        ClusterSpec::exists(dir),
-        "{} holds no cluster; give --remote the directory that `emberfs init` made",
-        dir.display()
-    );
-    let map = ClusterSpec::load(dir)?.open_map()?;
-    let mut members = with_retries(|| map.members())
-        .context("the nodes cannot be listed; check etcd, or run the command on a server")?;
+    let mut members = members(dir)?;
     // A revoked node may be in a thief's hands. The directory need not have the authority's files.
     let issuer = Issuer::open(dir).ok();
     members.retain(|member| !issuer.as_ref().is_some_and(|it| it.has_shut_out(member.node)));
@@ -54,10 +47,7 @@ pub fn run(dir: &Path, forgets: Option<NodeId>) -> Result<ExitCode> {
     // It locks the directory, which a revocation needs too.
     drop(issuer);
 
-    let ssh = env::var("EMBERFS_SSH").unwrap_or_else(|_| "ssh -l root".into());
-    let mut words = ssh.split_whitespace();
-    let mut command = Command::new(words.next().context("EMBERFS_SSH is empty; unset it")?);
-    command.args(words);
+    let mut command = ssh()?;
     if io::stdin().is_terminal() && io::stdout().is_terminal() {
         command.arg("-t");
     }
@@ -67,12 +57,34 @@ pub fn run(dir: &Path, forgets: Option<NodeId>) -> Result<ExitCode> {
     let arguments = with_exact_times(arguments.collect()).into_iter();
     command.args(["--", host, "emberfs"]).args(arguments.map(|it| quoted(it.as_bytes())));
     eprintln!("Running on node {node} ({host}).");
-    let cannot_run = || format!("cannot run `{ssh}`; install it, or set EMBERFS_SSH");
+    let program = command.get_program().display().to_string();
+    let cannot_run = || format!("cannot run `{program}`; install it, or set EMBERFS_SSH");
     let Some(forgotten) = forgets else { return Err(command.exec()).with_context(cannot_run) };
     match command.status().with_context(cannot_run)?.code() {
         Some(0) => revoke_node(dir, forgotten).map(|()| ExitCode::SUCCESS),
         code => Ok(code.and_then(|it| u8::try_from(it).ok()).unwrap_or(u8::MAX).into()),
     }
+}
+
+/// The nodes of the cluster whose directory this is.
+pub fn members(dir: &Path) -> Result<Vec<Member>> {
+    ensure!(
+        ClusterSpec::exists(dir),
+        "{} holds no cluster; give the directory that `emberfs init` made",
+        dir.display()
+    );
+    let map = ClusterSpec::load(dir)?.open_map()?;
+    with_retries(|| map.members())
+        .context("the nodes cannot be listed; check etcd, or run the command on a server")
+}
+
+/// The command that reaches a server, without its arguments.
+pub fn ssh() -> Result<Command> {
+    let line = env::var("EMBERFS_SSH").unwrap_or_else(|_| "ssh -l root".into());
+    let mut words = line.split_whitespace();
+    let mut command = Command::new(words.next().context("EMBERFS_SSH is empty; unset it")?);
+    command.args(words);
+    Ok(command)
 }
 
 /// The server may be in another time zone than the operator.

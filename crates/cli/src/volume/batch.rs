@@ -5,13 +5,23 @@ use std::path::{Path, PathBuf};
 use std::thread;
 
 use anyhow::Result;
+use serde_json::Value;
 
-use crate::print;
+use crate::output::print_with;
 
 /// How many volumes are worked on side by side. The node keeps only so many requests waiting.
 pub const BATCH: usize = 32;
 
-type Job<'a> = Box<dyn FnOnce() -> Result<String> + Send + 'a>;
+/// What a job has to say, and the facts in that.
+pub struct Said(pub String, pub Value);
+
+impl From<String> for Said {
+    fn from(line: String) -> Self {
+        Self(line, serde_json::json!({}))
+    }
+}
+
+type Job<'a> = Box<dyn FnOnce() -> Result<Said> + Send + 'a>;
 
 /// Jobs that may run side by side, each with the path that it is about.
 #[derive(Default)]
@@ -38,8 +48,12 @@ impl<'a> Batch<'a> {
     }
 
     /// Adds a job, which returns a line to print.
-    pub fn add(&mut self, path: PathBuf, job: impl FnOnce() -> Result<String> + Send + 'a) {
-        self.jobs.push((path, Box::new(job)));
+    pub fn add<T: Into<Said>>(
+        &mut self,
+        path: PathBuf,
+        job: impl FnOnce() -> Result<T> + Send + 'a,
+    ) {
+        self.jobs.push((path, Box::new(|| job().map(T::into))));
     }
 
     /// Runs all the jobs, and returns the first failure.
@@ -50,7 +64,10 @@ impl<'a> Batch<'a> {
             for job in running {
                 match job.join().expect("it does not panic") {
                     Ok(_) if self.quiet => {}
-                    done => outcome = outcome.and(done.map(|line| print(&line))),
+                    done => {
+                        outcome =
+                            outcome.and(done.map(|Said(line, facts)| print_with(&line, facts)));
+                    }
                 }
             }
             outcome

@@ -23,7 +23,7 @@ use emberfs_types::{
     Placement, Reply, Timestamp, VolumeId,
 };
 
-use super::batch::{BATCH, Batch};
+use super::batch::{BATCH, Batch, Said};
 use super::new_paths::{self, NOT_EMPTY};
 use crate::cluster::{Cluster, wait_for, with_retries};
 use crate::survey::Survey;
@@ -422,7 +422,7 @@ fn describe_wait(cluster: &Cluster, placement: &Placement) -> String {
 }
 
 /// Waits for a volume to answer, gives its top the owner and mode of what it covers, and describes it.
-fn finish(cluster: &Cluster, ownership: Ownership, placement: &Placement) -> Result<String> {
+fn finish(cluster: &Cluster, ownership: Ownership, placement: &Placement) -> Result<Said> {
     let (path, root) = (cluster.path(&placement.path), FileId::root_of(placement.volume));
     let mut explain_at = Some(Instant::now() + Duration::from_secs(2));
     let answers = || {
@@ -444,7 +444,8 @@ fn finish(cluster: &Cluster, ownership: Ownership, placement: &Placement) -> Res
         .context("it has not been started; run this command again with --resume")?;
     cluster.advance_junction(parent.volume, placement.volume, JunctionStage::Live)?;
 
-    let Location { volume, path, primary, replicas, .. } = placement.into();
+    let location = Location::from(placement);
+    let Location { volume, path, primary, replicas, .. } = &location;
     let copies = format!("led by node {primary} with replicas on {}", list(replicas));
-    Ok(format!("{path} is volume {volume}, {copies}."))
+    Ok(Said(format!("{path} is volume {volume}, {copies}."), serde_json::to_value(&location)?))
 }

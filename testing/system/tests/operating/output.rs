@@ -83,3 +83,28 @@ fn a_report_waits_for_a_slow_reader_even_if_the_pipe_is_non_blocking() {
     reader.read_to_end(&mut read).unwrap();
     assert!(child.wait().unwrap().success() && read == whole);
 }
+
+#[test]
+fn the_commands_that_report_their_steps_can_do_so_in_json() {
+    let cluster = healthy_cluster();
+    let (mount, mail) = (cluster.mount(1), cluster.mount(1).join("mail"));
+    let said = |words: &str, path: &std::path::Path| -> Vec<serde_json::Value> {
+        let output =
+            cluster.command().args(words.split(' ')).arg(path).arg("--json").output().unwrap();
+        let lines = String::from_utf8(output.stdout).unwrap();
+        lines.lines().map(|line| serde_json::from_str(line).expect(line)).collect()
+    };
+    assert_eq!(said("volume create --primary=1", &mail)[0]["path"], "/mail");
+    cluster.wait_until_healthy().unwrap();
+    assert_eq!(said("volume move --to=2", &mail)[0]["primary"], 2);
+    cluster.wait_until_healthy().unwrap();
+    assert_eq!(said("fsck", &mail)[0]["result"], "agree");
+    assert_eq!(said("ok-to-stop --wait=60 3", &mount)[0]["ok"], true);
+    assert_eq!(said("ok-to-stop 2,3", &mount)[0]["ok"], false);
+    assert_eq!(said("rebalance", &mount)[0]["message"], "The volumes are spread evenly.");
+    let checks = said("doctor --config", &cluster.node_dir(1).join("config.toml"));
+    assert_eq!(
+        (&checks[0]["check"], &checks.last().unwrap()["failures"]),
+        (&"kernel".into(), &0.into())
+    );
+}
