@@ -340,9 +340,13 @@ impl Rebalance {
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&or_only_mount(self.mount.as_deref())?)?;
         let volumes = cluster.volumes()?;
-        let members = cluster.members()?;
-        let (fleet, weights) =
-            (Fleet::new(&members), weights(&Survey::take(&cluster.config, &members)?));
+        let mut members = cluster.members()?;
+        let survey = Survey::take(&cluster.config, &members)?;
+        for member in &mut members {
+            // A straggler would only hand its volumes over again.
+            member.is_cordoned |= matches!(survey.of(member.node), Some(Ok(it)) if it.straggler);
+        }
+        let (fleet, weights) = (Fleet::new(&members), weights(&survey));
         let targets = emberfs_placement::rebalance(&fleet, &volumes, &weights);
         imbalance(&fleet).inspect(|it| eprintln!("emberfs: {it}"));
         if targets.is_empty() {
