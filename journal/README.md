@@ -39,6 +39,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [A guest confirms once for each system call](confirming-once.md)
 - [Who gets the processor while a caller waits](waiting.md)
 - [Flushing the journal: `msync` or direct writes](flushing.md)
+- [One flush for a commit: the mirror](one-flush.md)
 - [Waiting for the disk](waiting-for-the-disk.md)
 - [Waking the flusher](waking-the-flusher.md)
 - [The journal's format, and how its space comes back](journal-format.md)

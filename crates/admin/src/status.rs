@@ -36,6 +36,9 @@ pub struct Status {
     pub uptime: Duration,
     /// The share of the journal that is in use, from 0 to 1.
     pub journal_fill: f64,
+    /// How many entries of the journal the daemon mended from their mirrors when it started.
+    #[serde(default)]
+    pub journal_mended: u64,
     /// Whether the map has stopped answering, or refuses writes.
     pub map_down: bool,
     /// Always false. The format keeps it.

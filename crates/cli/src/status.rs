@@ -211,6 +211,13 @@ impl Report {
             let names = self.node.unapplied.needs_restart.join(", ");
             let _ = writeln!(text, "These changed settings take a restart of the node: {names}.");
         }
+        if let count @ 1.. = self.node.journal_mended {
+            let _ = writeln!(
+                text,
+                "At its start, this node mended {count} of its journal's entries from their mirrors. \
+                 Unless it had lost power, check its disk."
+            );
+        }
         text + &self.vitals() + &self.copies() + &self.fallbacks() + &self.library()
     }
 

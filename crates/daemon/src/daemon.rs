@@ -303,6 +303,12 @@ fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recove
     if journal.is_volatile() {
         warn!("the journal is on tmpfs, in place of persistent memory: a reboot loses this copy");
     }
+    if recovery.mended > 0 {
+        warn!(
+            recovery.mended,
+            "torn or damaged journal entries have been mended from their mirrors"
+        );
+    }
     if let Some(damage) = recovery.damage {
         warn!(?damage, "the journal is damaged; the lost records will be fetched from the peers");
     }

@@ -34,6 +34,7 @@ const NODE: &[Family<Status>] = &[
     ("map_up", "Whether the map answers. No takeover is possible without it.", |it| (!it.map_down).into()),
     ("certificate_remaining_seconds", "The time until the node's certificate expires. It is negative once it has, and infinite without TLS.", |it| it.certificate_seconds_left.map_or(f64::INFINITY, |left| left as f64)),
     ("journal_fill_ratio", "The share of the journal in use.", |it| it.journal_fill),
+    ("journal_mended_entries", "Torn or damaged entries of the journal that the daemon mended when it started.", |it| it.journal_mended as f64),
     ("disk_size_bytes", "The size of the shared area's disk.", |it| it.space.total as f64),
     ("disk_available_bytes", "What may be written before only deleting is allowed.", |it| it.space.available as f64),
     ("disk_full", "Whether the disk is too full for new data.", |it| it.space.low.into()),

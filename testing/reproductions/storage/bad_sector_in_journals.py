@@ -10,7 +10,7 @@ import os
 from pathlib import Path
 
 from rig import CONTROL, contents, eventually, main, need, save, serves
-from servers import Ext4, Servers
+from servers import Ext4, Servers, ruin_mirror
 
 NODES = 1, 2, 3
 
@@ -19,7 +19,9 @@ def start_with_bad_sector(c: Servers, message: bytes, kept: str) -> bool:
     c.crash(*NODES)
     for n in NODES:
         journal = Path(c.data(n), "log/journal")
-        c.disks[n].spoil(journal, journal.read_bytes().index(message[:64]))
+        at = journal.read_bytes().index(message[:64])
+        ruin_mirror(journal, message[:64])
+        c.disks[n].spoil(journal, at)
         c.boot(n)
     return eventually(lambda: all(os.path.ismount(c.mount(n)) and c.status(n) and has_replaced(c, n, kept) for n in NODES), 60)
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Node 3's `log_dir` is a small disk of its own, which is one and a half times as large as its journal.
 
-The node crashes, and one bit of a message in its journal is flipped. The two other copies are sound.
+The node crashes, and one bit of a message in its journal is flipped, and its mirror is ruined. The two other copies are sound.
 
 Right: the node starts, and catches up by itself.
 Control: that disk has room for two journals.
@@ -9,8 +9,10 @@ Control: that disk has room for two journals.
 
 import os
 import time
+from pathlib import Path
+
 from rig import CONTROL, WORK, main, must, need, run, save
-from servers import Ext4, Servers
+from servers import Ext4, Servers, ruin_mirror
 
 
 def case():
@@ -28,6 +30,7 @@ def case():
         at = file.read().find(message)
         need(at > 0, "the journal lacks the message")
         os.pwrite(file.fileno(), bytes([message[0] ^ 1]), at), os.fsync(file.fileno())
+    ruin_mirror(Path("fast/log/journal"), message[:64])
     is_healthy = c.start(3, limit=20)
     print(run("tail -3 node3.log")[1])
     return (

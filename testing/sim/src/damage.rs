@@ -97,20 +97,20 @@ impl World {
         for node in self.nodes() {
             let places = record_places(self.machine(node).disks.journal.clone());
             for place in places.choose_multiple(&mut self.rng, 2) {
-                let RecordPlace { volume, position, body_offset: Some(offset) } = *place else {
-                    continue;
-                };
+                let RecordPlace { volume, position, ref offsets } = *place;
                 let is_kept_by = |(other, records): &(NodeId, BTreeSet<_>)| {
                     *other != node
                         && self.map.is_member(*other, volume)
                         && records.contains(&(volume, position))
                 };
-                if sound.iter().any(is_kept_by) {
+                if !offsets.is_empty() && sound.iter().any(is_kept_by) {
                     trace!(self, "node {node} has record {position} of volume {volume} damaged");
                     sound[node.0 as usize - 1].1.remove(&(volume, position));
                     self.coverage[Path::RecordsDamaged] += 1;
                     let machine = self.machine_mut(node);
-                    machine.disks.journal.damage(offset);
+                    for &offset in offsets {
+                        machine.disks.journal.damage(offset);
+                    }
                     machine.wound();
                 }
             }

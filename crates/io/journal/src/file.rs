@@ -11,8 +11,8 @@ use emberfs_types::{RECORD_MAX, Record, VolumeId};
 use rustix::fs::{FallocateFlags, OFlags};
 use serde::{Deserialize, Serialize};
 
-use crate::aio::Aio;
 use crate::mapping::Mapping;
+use crate::submission::Writer;
 use crate::{Damaged, FileJournal, Flush, Log, Medium, OpenError, PAGE, Recovery, read_journal};
 
 pub(crate) const JOURNAL: &str = "journal";
@@ -195,15 +195,14 @@ impl FileJournal {
             remove_if_present(&dir.join(FLUSHED))?;
             None
         };
-        let pages = log.medium().pages();
-        let aio = options.polls.then(Aio::new).and_then(Result::ok);
+        let writer = Writer::new(log.medium().pages(), options.polls);
         let disk = move |flush: &Flush| {
             // The directory stays locked for as long as anything can be written.
             let _ = &lock;
-            flush.pages().try_for_each(|range| pages.flush(range, aio.as_ref()))
+            writer.write(flush)
         };
         let spin = if options.polls { SPIN } else { Duration::ZERO };
-        Ok((Self::start(log, flushed_marker, spin, disk)?, recovery))
+        Ok((Self::start(log, recovery.mended, flushed_marker, spin, disk)?, recovery))
     }
 }
 

@@ -21,7 +21,10 @@
 //!   entries beyond a gap never link up again, even if the gap is filled with the same record.
 //! - Its checksum is salted with a secret, so a mail message that looks like an entry is not valid
 //!   as one.
+//!
+//! From cluster version 5, the free part of the ring also holds [mirrors](crate::mirror).
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crc_fast::{CrcAlgorithm, Digest};
@@ -193,11 +196,18 @@ pub(crate) struct Ring<M> {
     pub medium: M,
     pub capacity: u64,
     pub salt: u64,
+    /// During recovery, the entries that have been mended from their mirrors, by address.
+    pub mended: BTreeMap<u64, (Header, Vec<u8>)>,
 }
 
 impl<M: Medium> Ring<M> {
     pub fn new(medium: M, salt: u64) -> Self {
-        Self { capacity: medium.size() - RING_START, medium, salt }
+        Self { capacity: medium.size() - RING_START, medium, salt, mended: BTreeMap::new() }
+    }
+
+    /// Where an address is on the medium.
+    pub fn offset(&self, address: u64) -> u64 {
+        RING_START + address % self.capacity
     }
 
     /// Where these addresses are on the medium. The second part is empty unless they wrap.
@@ -209,7 +219,7 @@ impl<M: Medium> Ring<M> {
 
     pub fn write(&mut self, header: &Header, body: &[u8]) {
         let address = header.address.get();
-        self.medium.write(RING_START + address % self.capacity, header.as_bytes());
+        self.medium.write(self.offset(address), header.as_bytes());
         let [first, second] = self.locate(address + HEADER..address + HEADER + body.len() as u64);
         let (before, after) = body.split_at((first.end - first.start) as usize);
         self.medium.write(first.start, before);
@@ -222,30 +232,34 @@ impl<M: Medium> Ring<M> {
         static ZEROS: [u8; PAGE as usize] = [0; PAGE as usize];
         let end = address.next_multiple_of(unit);
         if end > address {
-            let offset = RING_START + address % self.capacity;
-            self.medium.write(offset, &ZEROS[..(end - address) as usize]);
+            self.medium.write(self.offset(address), &ZEROS[..(end - address) as usize]);
         }
         end
     }
 
     /// The header at `address`, if the bytes there could be one. Only [`Self::body`] can tell.
     pub fn header(&self, address: u64) -> Option<Header> {
-        let header: Header = read(&self.medium, RING_START + address % self.capacity);
+        let mended = self.mended.get(&address).map(|(header, _)| *header);
+        let header = mended.unwrap_or_else(|| read(&self.medium, self.offset(address)));
         (header.address == address && header.size() <= self.capacity).then_some(header)
     }
 
     /// Everything in the ring that could be a header, of any lap.
     pub fn headers(&self) -> impl Iterator<Item = Header> {
-        (0..self.capacity).step_by(HEADER as usize).filter_map(|offset| {
+        let stored = (0..self.capacity).step_by(HEADER as usize).filter_map(|offset| {
             let header: Header = read(&self.medium, RING_START + offset);
             let address = header.address.get();
             let is_here = address % PAGE == offset % PAGE && address % self.capacity == offset;
             (is_here && header.size() <= self.capacity).then_some(header)
-        })
+        });
+        stored.chain(self.mended.values().map(|(header, _)| *header))
     }
 
     /// The entry's body, if its checksum holds.
     pub fn body(&self, header: &Header) -> Option<Vec<u8>> {
+        if let Some((mended, body)) = self.mended.get(&header.address.get()) {
+            return (mended.as_bytes() == header.as_bytes()).then(|| body.clone());
+        }
         let mut body = vec![0; header.body_len.get() as usize];
         let start = header.address.get() + HEADER;
         let [first, second] = self.locate(start..start + body.len() as u64);

@@ -11,20 +11,22 @@
 //!   entries. Those in turn leave enough space to copy live entries forward. So a volume that
 //!   releases nothing costs only its own bytes.
 //! - Only a later entry or anchor shows that an entry was flushed, and so that harm to it is damage
-//!   and not a crash. An entry is reported as durable only once that evidence is durable too. When
-//!   none follows by itself, a *flush marker* is appended (R17).
+//!   and not a crash. An entry is reported as durable only once that evidence is durable too, or a
+//!   [mirror] is. When no entry follows by itself, a *flush marker* is appended (R17).
 
 use std::io;
 use std::ops::Range;
 
 use emberfs_types::{
-    Index, Journal, JournalEntry, JournalFull, JournalMark, JournalPosition, RECORD_MAX, Record,
+    Index, Journal, JournalEntry, JournalFull, JournalMark, JournalPosition, Record, Version,
     VolumeId,
 };
 use zerocopy::IntoBytes;
 
 use crate::format::{self, Anchor, Cursor, HEADER, Header, LABELS, Label, Ring, entry_size, kind};
+use crate::geometry::{Geometry, copy_padding};
 use crate::live::Live;
+use crate::mirror::{self, Mirrors};
 use crate::recover::{self, Start};
 use crate::{Damaged, Medium, OpenError, PAGE, Recovery};
 
@@ -38,13 +40,17 @@ pub struct Flush {
     pub mark: JournalMark,
     /// What is on the disk by then.
     written: JournalMark,
+    /// What the entries and anchors on the disk then show to be there.
+    vouched: JournalMark,
     /// The address at which its entries end.
     pub(crate) end: u64,
-    /// Its entries, those that wrapped around, and its anchor.
-    pages: [Range<u64>; 3],
+    /// Its entries, those that wrapped around, its anchor, and the two parts of its mirror.
+    pages: [Range<u64>; Self::RANGES_MAX],
 }
 
 impl Flush {
+    pub(crate) const RANGES_MAX: usize = 5;
+
     /// The ranges of the medium that it writes.
     pub fn pages(&self) -> impl Iterator<Item = Range<u64>> {
         self.pages.iter().filter(|pages| !pages.is_empty()).cloned()
@@ -58,36 +64,6 @@ pub struct Run {
     pub id: u64,
     /// See [`Options::run_number`](crate::Options::run_number).
     pub number: u32,
-}
-
-/// The sizes that follow from a ring's capacity.
-#[derive(Clone, Copy, Debug)]
-struct Geometry {
-    segment: u64,
-    body_max: u64,
-    /// The space that is reserved for the last flush marker, and for copying live entries forward.
-    copy_reserve: u64,
-    /// The space that ordinary records may not use.
-    reserve: u64,
-}
-
-impl Geometry {
-    fn new(size: u64, capacity: u64) -> Self {
-        // A longer segment needs a larger reserve to copy it, and shorter segments waste more on
-        // padding.
-        let segment = 1 << (size * PAGE).isqrt().ilog2();
-        let body_max = (size / 8).min(RECORD_MAX as u64);
-        let copy_padding = copy_padding(capacity, segment);
-        let copy_reserve = PAGE + segment + entry_size(body_max) + copy_padding;
-        // Seals must be able to leave enough dead space behind for copying to be worth starting.
-        let reserve = copy_reserve + copy_padding + (capacity / 256).max(4 * PAGE);
-        Self { segment, body_max, copy_reserve, reserve }
-    }
-}
-
-/// What copying `bytes` forward, a segment at a time, may lose by ending each batch mid-page.
-fn copy_padding(bytes: u64, segment: u64) -> u64 {
-    (bytes / segment + 2) * PAGE
 }
 
 /// Writes each label that is missing or damaged, one at a time.
@@ -119,6 +95,7 @@ pub struct Log<M> {
     ring: Ring<M>,
     geometry: Geometry,
     live: Live,
+    mirrors: Mirrors,
     /// The last anchor written, and its page if no batch has taken that yet.
     anchor: Anchor,
     anchor_page: Range<u64>,
@@ -135,7 +112,7 @@ pub struct Log<M> {
     written: JournalMark,
     batched: JournalMark,
     on_disk: JournalMark,
-    /// What the newest entry or anchor shows to be on the disk, and what the newest flushed one does.
+    /// What the newest entry or anchor shows to be on the disk, and what has been reported as durable.
     marked: JournalMark,
     flushed: JournalMark,
     /// The last entry that a caller appended, and its volume.
@@ -174,12 +151,13 @@ impl<M: Medium> Log<M> {
             medium.flush_inherited()?;
         }
         let mut ring = Ring::new(medium, salt);
-        let geometry = Geometry::new(size, ring.capacity);
+        let geometry = Geometry::of(&ring);
         let mut live = Live::new(geometry.segment, anchor.tail());
         let (end, mut recovery) = match fresh {
-            None => recover::replay(&ring, anchor, &mut live)?,
+            None => recover::replay(&mut ring, anchor, &mut live)?,
             Some(_) => (anchor.tail(), Recovery::default()),
         };
+        mirror::write_back(&mut ring, end.address)?;
 
         let previous_run = fresh.is_none().then(|| (run_id(salt, &anchor), end.address));
         // Both anchors name this run, so that losing either cannot bring an earlier run back.
@@ -197,6 +175,7 @@ impl<M: Medium> Log<M> {
         let head = Cursor { address: end.address.next_multiple_of(PAGE), ..end };
         let log = Self {
             limit: limit(&ring, &anchor),
+            mirrors: Mirrors::new(limit(&ring, &anchor)),
             ring,
             geometry,
             live,
@@ -258,11 +237,24 @@ impl<M: Medium> Log<M> {
         self.flushed
     }
 
+    /// Takes the cluster version. Small batches get a mirror from version 5, since earlier releases
+    /// cannot mend from one.
+    pub fn set_version(&mut self, version: Version) {
+        self.mirrors.is_on |= version >= Version::V5 && !self.ring.medium.is_volatile();
+    }
+
+    /// Appends a flush marker if the last entries have only a mirror, so that damage to both their
+    /// versions is reported. Call it when no batch has come for a while. Returns whether it did.
+    pub fn mark_idle(&mut self) -> bool {
+        self.lacks_marker().then(|| self.write_marker()).is_some()
+    }
+
     /// Closes a batch of all that has been written since the last, if anything has. Reclaiming and
     /// marking happen here too, so call it after releasing and after a flush, and not only after appending.
     pub fn begin_flush(&mut self) -> Option<Flush> {
         self.reclaim();
-        if self.needs_marker() {
+        // A batch that is written anyway always vouches for the one before.
+        if self.needs_marker() || (self.written > self.batched && self.lacks_marker()) {
             self.write_marker();
         }
         if self.written == self.batched {
@@ -273,10 +265,13 @@ impl<M: Medium> Log<M> {
         if !self.ring.medium.is_volatile() {
             self.head.address = self.ring.pad(self.head.address, PAGE);
         }
-        let [entries, wrapped] = self.ring.locate(self.batch..self.head.address);
-        self.batch = self.head.address;
-        let pages = [entries, wrapped, std::mem::take(&mut self.anchor_page)];
-        Some(Flush { mark: self.marked, written: self.written, end, pages })
+        let (written, vouched) = (self.written, self.marked);
+        let batch = std::mem::replace(&mut self.batch, self.head.address)..self.head.address;
+        let [entries, wrapped] = self.ring.locate(batch.clone());
+        let [mirror, rest] = self.mirrors.write(&mut self.ring, self.geometry, batch, written);
+        let pages = [entries, wrapped, std::mem::take(&mut self.anchor_page), mirror, rest];
+        let mark = if self.mirrors.cover_all_after(vouched) { written } else { vouched };
+        Some(Flush { mark, written, vouched, end, pages })
     }
 
     /// Flushes a batch on this thread. Batches complete in the order in which they began.
@@ -292,8 +287,10 @@ impl<M: Medium> Log<M> {
         self.on_disk = flush.written;
         self.flushed = self.flushed.max(flush.mark);
         self.confirmed = self.confirmed.max(flush.end);
+        self.mirrors.release(flush.vouched);
         if matches!(self.reclaim, Reclaim::Anchored(mark) if mark <= self.on_disk) {
-            self.limit = limit(&self.ring, &self.anchor);
+            self.mirrors.limit =
+                std::mem::replace(&mut self.limit, limit(&self.ring, &self.anchor));
             self.reclaim = Reclaim::Idle;
         }
         // In memory, a marker is in place as soon as it is written.
@@ -311,10 +308,19 @@ impl<M: Medium> Log<M> {
 
     /// Whether an appended entry is on the disk, and nothing shows that yet. The reserve has room
     /// only for the marker that covers every entry.
-    fn needs_marker(&self) -> bool {
+    fn lacks_marker(&self) -> bool {
         let (appended, _) = self.appended;
         let reserve = if appended <= self.on_disk { 0 } else { self.geometry.copy_reserve };
         self.marked < appended.min(self.on_disk) && HEADER + reserve <= self.free()
+    }
+
+    /// Whether a marker is worth a flush of its own: an entry is not yet reported as durable, or a
+    /// mirror is in the way of the largest record.
+    fn needs_marker(&self) -> bool {
+        let Geometry { body_max, reserve, .. } = self.geometry;
+        let is_near = |mirror| mirror < self.head.address + entry_size(body_max) + reserve;
+        let is_awaited = self.flushed < self.appended.0.min(self.on_disk);
+        self.lacks_marker() && (is_awaited || self.mirrors.oldest().is_some_and(is_near))
     }
 
     fn write_marker(&mut self) {
@@ -353,7 +359,7 @@ impl<M: Medium> Log<M> {
         self.written > self.batched
             || self.needs_marker()
             || match self.reclaim {
-                Reclaim::Idle => self.should_drop_oldest(),
+                Reclaim::Idle => self.should_drop_oldest() || self.should_repeat_anchor(),
                 Reclaim::Copied(mark) => mark <= self.on_disk,
                 Reclaim::Anchored(_) => false,
             }
@@ -388,7 +394,7 @@ impl<M: Medium> Log<M> {
     }
 
     fn free(&self) -> u64 {
-        self.limit - self.head.address
+        self.mirrors.oldest().map_or(self.limit, |it| it.min(self.limit)) - self.head.address
     }
 
     fn write(&mut self, mut header: Header, body: &[u8]) {
@@ -402,6 +408,7 @@ impl<M: Medium> Log<M> {
         header.checksum = header.sum(self.ring.salt, body).into();
         self.ring.write(&header, body);
         self.live.apply(&header);
+        self.mirrors.note_entry(header.size());
         self.head = header.end();
         self.marked = self.on_disk;
         self.written.0 += 1;
@@ -418,17 +425,28 @@ impl<M: Medium> Log<M> {
                 self.reclaim = Reclaim::Copied(self.written);
             }
         }
+        if matches!(self.reclaim, Reclaim::Idle) && self.should_repeat_anchor() {
+            self.reclaim = Reclaim::Copied(self.on_disk);
+        }
         if matches!(self.reclaim, Reclaim::Copied(mark) if mark <= self.on_disk) {
             let tail = self.live.tail();
             self.anchor.tail = tail.address.into();
             self.anchor.tail_previous = tail.previous.into();
             // The copies are about to be the only ones, so damage to them must not pass for a crash.
             self.anchor.resumed = self.confirmed.into();
-            self.marked = self.on_disk;
+            // An anchor has no mirror, so it is weaker evidence than a marker that has one.
+            if !self.mirrors.is_on {
+                self.marked = self.on_disk;
+            }
             self.anchor_page = self.anchor.write_next(&mut self.ring);
             self.written.0 += 1;
             self.reclaim = Reclaim::Anchored(self.written);
         }
+    }
+
+    /// Whether the older anchor keeps mirrors out of space that the newer one has freed.
+    fn should_repeat_anchor(&self) -> bool {
+        self.mirrors.is_on && self.mirrors.limit < self.limit
     }
 
     /// Whether to reclaim the oldest segment. Records that are only waiting for digestion are not
@@ -524,8 +542,13 @@ impl<M: Medium> Journal for Log<M> {
     }
 
     fn fill(&self) -> f64 {
-        let usable = self.ring.capacity - self.geometry.reserve;
-        1.0 - self.free().saturating_sub(self.geometry.reserve) as f64 / usable as f64
+        let Geometry { reserve, mirror_distance, .. } = self.geometry;
+        let share_left = |end: u64, whole: u64| {
+            (end - self.head.address).saturating_sub(reserve) as f64 / (whole - reserve) as f64
+        };
+        // While its disk hangs, a journal fills up to the oldest mirror.
+        let before_mirror = self.mirrors.oldest().map_or(1.0, |it| share_left(it, mirror_distance));
+        1.0 - share_left(self.limit, self.ring.capacity).min(before_mirror)
     }
 
     fn room(&self) -> usize {

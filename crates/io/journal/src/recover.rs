@@ -11,7 +11,7 @@ use crate::format::{self, Anchor, Cursor, HEADER, Header, LABELS, Label, MAGIC, 
 use crate::live::Live;
 use crate::log::{position, run_id};
 use crate::salvage::salvage;
-use crate::{Medium, PAGE};
+use crate::{Medium, PAGE, mirror};
 
 /// What a journal held when it was opened. All of it is durable, and none of it is released.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -23,6 +23,8 @@ pub struct Recovery {
     pub damage: Option<Damaged>,
     /// The [run](crate::FileJournal::run) that last wrote the journal, and where its readable entries end.
     pub end: Option<(u64, JournalPosition)>,
+    /// How many entries were torn by a crash or damaged, and have been mended from their mirrors.
+    pub mended: u64,
 }
 
 impl Recovery {
@@ -152,6 +154,18 @@ impl Replay<'_> {
         (run_id(ring.salt, anchor), position(ring.salt, self.end.address))
     }
 
+    /// See [`Recovery::mended`].
+    pub fn mended<M>(&self, ring: &Ring<M>) -> u64 {
+        ring.mended.range(..self.end.address).count() as u64
+    }
+
+    /// Takes the good entries that follow.
+    fn follow_chain(&mut self, ring: &Ring<impl Medium>, anchor: Anchor) {
+        for (header, body) in chain(ring, anchor, self.end) {
+            self.apply(&header, Some(body));
+        }
+    }
+
     /// The live entries of each volume, except the damaged ones.
     pub fn into_copies(self) -> Result<BTreeMap<VolumeId, JournalCopy>, Undecodable> {
         let Self { live, mut bodies, .. } = self;
@@ -168,20 +182,20 @@ impl Replay<'_> {
 
 /// Replays the chain into `live`, and returns where it ends.
 pub(crate) fn replay(
-    ring: &Ring<impl Medium>,
+    ring: &mut Ring<impl Medium>,
     anchor: Anchor,
     live: &mut Live,
 ) -> Result<(Cursor, Recovery), OpenError> {
     let mut replay = Replay { live, bodies: BTreeMap::new(), end: anchor.tail() };
-    for (header, body) in chain(ring, anchor, anchor.tail()) {
-        replay.apply(&header, Some(body));
-    }
+    replay.follow_chain(ring, anchor);
+    mirror::mend(ring, anchor, replay.end.address);
+    replay.follow_chain(ring, anchor);
     let confirmed = confirmed(ring, anchor, replay.end.address);
     if confirmed > replay.end.address || is_cut_short(ring, replay.end) {
         return Err(OpenError::Damaged(salvage(ring, anchor, replay, confirmed)?));
     }
-    let end = Some(replay.last_run(ring, &anchor));
-    Ok((replay.end, Recovery { copies: replay.into_copies()?, damage: None, end }))
+    let (end, mended) = (Some(replay.last_run(ring, &anchor)), replay.mended(ring));
+    Ok((replay.end, Recovery { copies: replay.into_copies()?, damage: None, end, mended }))
 }
 
 /// Whether the chain may end at `end` only because the disk could not read what follows.
@@ -199,8 +213,9 @@ pub fn read_journal(medium: impl Medium) -> Result<Recovery, OpenError> {
     let Start::Anchored { salt, anchor } = find_start(&medium)? else {
         return Ok(Recovery { damage: Some(Damaged::Whole), ..Recovery::default() });
     };
-    let ring = Ring::new(medium, salt);
-    match replay(&ring, anchor, &mut Live::new(ring.capacity, anchor.tail())) {
+    let mut ring = Ring::new(medium, salt);
+    let mut live = Live::new(ring.capacity, anchor.tail());
+    match replay(&mut ring, anchor, &mut live) {
         Ok((_, recovery)) | Err(OpenError::Damaged(recovery)) => Ok(recovery),
         Err(error) => Err(error),
     }

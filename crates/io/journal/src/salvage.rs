@@ -69,7 +69,7 @@ pub(crate) fn salvage(
     }
     let ends = replay.live.volumes().map(|(id, _, records)| (id, records.last().map(position_at)));
     let ends: BTreeMap<VolumeId, Option<Position>> = ends.collect();
-    let end = Some(replay.last_run(ring, &anchor));
+    let (end, mended) = (Some(replay.last_run(ring, &anchor)), replay.mended(ring));
     let mut copies = replay.into_copies()?;
     for (volume, first) in first_records {
         let is_doubtful = |it: Position| it.index.next() == first.index && it.epoch != first.epoch;
@@ -84,7 +84,7 @@ pub(crate) fn salvage(
         let mut epoch_bounds = epoch_bounds.remove(volume).into_iter().flatten();
         integrity.damaged_epoch_bounds = std::array::from_fn(|_| epoch_bounds.next());
     }
-    Ok(Recovery { copies, damage: Some(Damaged::Entries(places)), end })
+    Ok(Recovery { copies, damage: Some(Damaged::Entries(places)), end, mended })
 }
 
 /// The first sound header after the replay's end, and whether no entry can lie in between.

@@ -10,25 +10,28 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use emberfs_types::{CaughtUp, Index, Journal, JournalEntry, JournalFull, JournalMark, VolumeId};
+use emberfs_types::{
+    CaughtUp, Index, Journal, JournalEntry, JournalFull, JournalMark, Version, VolumeId,
+};
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::thread::{Pid, gettid};
 
 use crate::aio::Aio;
-use crate::mapping::Mapping;
+use crate::mapping::{Mapping, Pages};
+use crate::submission::{Step, Submission};
 use crate::{Flush, Log, Medium, Recovery, RestartProof};
 
-/// The flusher waits for a larger write than this, since the kernel might do only a part of it.
-const SUBMIT_MAX: u64 = 64 << 20;
+/// A mirrored batch that no other follows for this long gets a flush marker too. That is longer than
+/// nearly every gap in a server's mail, so the marker seldom delays a commit.
+const MARKER_AFTER: Duration = Duration::from_millis(10);
 
 /// The pause between fillers, which then take about 8 MB/s.
 const FILLER_PAUSE: Duration = Duration::from_millis(8);
@@ -47,12 +50,16 @@ pub struct FileJournal {
     reported: JournalMark,
     /// Whether this handle has appended or released anything since it last started a flush.
     has_changes: bool,
+    /// The cluster version that this handle has last passed on.
+    version: Option<Version>,
 }
 
 #[derive(Debug)]
 struct Shared {
     state: Mutex<State>,
     is_volatile: bool,
+    mended: u64,
+    pages: Arc<Pages>,
     /// While this is true, only the flusher thread begins batches. It changes only under the lock.
     is_flusher_busy: AtomicBool,
     /// Copies of the log's figures, which can be read without the lock.
@@ -78,8 +85,10 @@ struct State {
     /// Where the confirmed address is kept for fault tests.
     flushed_marker: Option<Mapping>,
     proof: Option<RestartProof<Mapping>>,
-    /// The batch whose result has yet to be collected, and its length. The flusher counts as busy.
-    submitted: Option<(Flush, u64)>,
+    /// The batch whose results have yet to be collected. The flusher counts as busy.
+    submitted: Option<(Flush, Submission)>,
+    /// A batch that the kernel has refused to take that way, and that the flusher must write itself.
+    refused: Option<Flush>,
     /// How long to pretend that the disk is slow.
     delay: Duration,
 }
@@ -106,12 +115,15 @@ impl FileJournal {
     /// it sleeps.
     pub(crate) fn start(
         log: Log<Mapping>,
+        mended: u64,
         flushed_marker: Option<Mapping>,
         spin: Duration,
         disk: impl FnMut(&Flush) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
         let shared = Arc::new(Shared {
             is_volatile: log.medium().is_volatile(),
+            mended,
+            pages: log.medium().pages(),
             flushed: AtomicU64::new(0),
             fill: log.fill().to_bits().into(),
             room: log.room().into(),
@@ -127,6 +139,7 @@ impl FileJournal {
                 flushed_marker,
                 proof: None,
                 submitted: None,
+                refused: None,
                 delay: Duration::ZERO,
             }
             .into(),
@@ -177,13 +190,25 @@ impl FileJournal {
         let shared = flusher.shared.clone();
         emberfs_spin::lock(&shared.wakers).push(waker.clone());
         let (appended, reported) = Default::default();
-        Ok(Self { shared, flusher, waker, appended, reported, has_changes: false })
+        Ok(Self { shared, flusher, waker, appended, reported, has_changes: false, version: None })
     }
 
     /// Whether the journal is on tmpfs. There it emulates persistent memory: flushing is free, and
     /// a reboot is a lost copy.
     pub fn is_volatile(&self) -> bool {
         self.shared.is_volatile
+    }
+
+    /// As [`Log::set_version`]. It costs next to nothing if the version is unchanged.
+    pub fn set_version(&mut self, version: Version) {
+        if self.version.replace(version) != Some(version) {
+            self.shared.lock().log.set_version(version);
+        }
+    }
+
+    /// [`Recovery::mended`], of the journal's opening.
+    pub fn mended(&self) -> u64 {
+        self.shared.mended
     }
 
     /// The flusher thread's id in the kernel.
@@ -207,25 +232,23 @@ impl FileJournal {
         self.shared.completions.as_fd()
     }
 
-    /// Takes the result of a write, if one has ended. It never waits for the disk. The caller must
+    /// Takes the results of the writes that have ended. It never waits for the disk. The caller must
     /// call [`Self::start_flush`] soon afterwards, for the batch that has been growing meanwhile.
     pub fn collect(&mut self) {
         let shared = &self.shared;
         // The kernel queues the result before it signals, so no result can be left without a signal.
         _ = rustix::io::read(&shared.completions, &mut [0; 8]);
-        let Some(result) = shared.aio().and_then(|aio| aio.take_result(false)) else { return };
-        let mut state = shared.lock();
-        let (flush, len) = state.submitted.as_ref().expect("a result belongs to a batch").clone();
-        match result {
-            Ok(written) if written as u64 == len => shared.confirm(&mut state, &flush),
-            Ok(_) => return shared.fail(&mut state, &io::ErrorKind::WriteZero.into()),
-            Err(error) => return shared.fail(&mut state, &error),
+        while let Some(result) = shared.aio().and_then(|aio| aio.take_result(false)) {
+            let mut state = shared.lock();
+            state.submitted.as_mut().expect("a result belongs to a batch").1.note_result(result);
+            if shared.advance(state) {
+                self.has_changes = true;
+                if shared.is_flusher_busy.load(Relaxed) {
+                    self.flusher.wake();
+                }
+                return;
+            }
         }
-        state.submitted = None;
-        shared.is_flusher_busy.store(false, Relaxed);
-        drop(state);
-        self.has_changes = true;
-        shared.wake_shards(|waker| waker.is_armed.swap(false, SeqCst));
     }
 
     /// Starts to flush what has been appended. If the disk is busy, the entries join the next batch.
@@ -372,48 +395,102 @@ impl Shared {
     }
 
     fn run_flusher(&self, spin: Duration, mut disk: impl FnMut(&Flush) -> io::Result<()>) {
-        let pages = self.lock().log.medium().pages();
+        // When to see whether the journal has gone idle.
+        let mut marker_due: Option<Instant> = None;
         loop {
             let is_closed = self.is_closed.load(SeqCst);
-            while let Some((flush, delay)) = self.next_batch() {
+            if is_closed || marker_due.is_some_and(|due| due <= Instant::now()) {
+                let is_idle = self.mark_if_idle();
+                marker_due = (!is_idle).then(|| Instant::now() + MARKER_AFTER);
+            }
+            while let Some((flush, delay, may_submit)) = self.next_batch() {
                 thread::sleep(delay);
-                if let Some((range, aio)) = self.submittable(&flush).filter(|_| pages.is_image()) {
-                    self.lock().submitted = Some((flush.clone(), range.end - range.start));
-                    if pages.submit(range, aio, self.completions.as_fd()).is_ok() {
-                        continue;
+                if !(may_submit && !is_closed && self.submit(&flush)) {
+                    if let Err(error) = disk(&flush) {
+                        return self.fail(&mut self.lock(), &error);
                     }
-                    self.lock().submitted = None;
+                    self.confirm(&mut self.lock(), &flush);
+                    self.wake_shards(|waker| waker.is_armed.swap(false, SeqCst));
                 }
-                if let Err(error) = disk(&flush) {
-                    return self.fail(&mut self.lock(), &error);
-                }
-                self.confirm(&mut self.lock(), &flush);
-                self.wake_shards(|waker| waker.is_armed.swap(false, SeqCst));
+                marker_due = Some(Instant::now() + MARKER_AFTER);
             }
             if is_closed {
-                // Nobody is left to collect, and the write must not outlive the journal.
-                let is_on_disk = self.lock().submitted.is_some() && self.failure.load(SeqCst) == 0;
-                let aio = self.aio().filter(|_| is_on_disk);
-                while aio.is_some_and(|aio| aio.take_result(true).is_none()) {}
+                // Nobody is left to collect, and no write may outlive the journal.
+                let submitted = self.lock().submitted.take();
+                if let Some(((_, mut submission), aio)) = submitted.zip(self.aio()) {
+                    submission.wait(aio, false);
+                }
                 return;
             }
             let is_wanted = || self.is_flusher_busy.load(Relaxed).then_some(());
             if emberfs_spin::poll(spin, thread::yield_now, is_wanted).is_none() {
-                thread::park();
+                match marker_due {
+                    Some(due) => thread::park_timeout(due.duration_since(Instant::now())),
+                    None => thread::park(),
+                }
             }
         }
+    }
+
+    /// Returns false if a batch is under way. Otherwise the flusher has any marker that is missing to write.
+    fn mark_if_idle(&self) -> bool {
+        let mut state = self.lock();
+        let is_idle = !self.is_flusher_busy.load(Relaxed);
+        if is_idle && state.log.mark_idle() {
+            self.is_flusher_busy.store(true, Relaxed);
+        }
+        is_idle
     }
 
     fn aio(&self) -> Option<&Aio> {
         self.aio.get()?.as_ref()
     }
 
-    /// The pages of a batch whose result can be left to the collector, and the queue to submit them to.
-    fn submittable(&self, flush: &Flush) -> Option<(Range<u64>, &Aio)> {
-        let mut ranges = flush.pages();
-        let range = ranges.next().filter(|range| range.end - range.start <= SUBMIT_MAX)?;
-        (ranges.next().is_none() && self.has_collector.load(Relaxed)).then_some(())?;
-        Some((range, self.aio.get_or_init(|| Aio::new().ok()).as_ref()?))
+    /// Starts a batch and leaves its results to the collector, if that is possible.
+    fn submit(&self, flush: &Flush) -> bool {
+        let submission = Submission::of(flush, &self.pages);
+        let Some(submission) = submission.filter(|_| self.has_collector.load(Relaxed)) else {
+            return false;
+        };
+        let Some(aio) = self.aio.get_or_init(|| Aio::new().ok()) else { return false };
+        // A result may be collected before the system call has returned.
+        self.lock().submitted = Some((flush.clone(), submission));
+        let refused = Submission::write(flush, &self.pages, aio, Some(self.completions.as_fd()));
+        if refused > 0 {
+            self.refuse(refused);
+        }
+        true
+    }
+
+    /// Notes that the kernel has not taken some requests of the submitted batch.
+    fn refuse(&self, count: usize) -> bool {
+        let mut state = self.lock();
+        state.submitted.as_mut().expect("it awaits those requests").1.note_refusal(count);
+        self.advance(state)
+    }
+
+    /// Takes the submitted batch's next step, without waiting. Returns whether the collector is done with it.
+    fn advance(&self, mut state: MutexGuard<'_, State>) -> bool {
+        let step = state.submitted.as_mut().expect("a batch is under way").1.next_step();
+        match step {
+            Step::Wait => return false,
+            Step::Sync => {
+                drop(state);
+                let aio = self.aio().expect("it has taken the writes");
+                let has_begun = aio.submit_sync(self.pages.file(), Some(self.completions.as_fd()));
+                return !has_begun && self.refuse(1);
+            }
+            Step::Failed(error) => self.fail(&mut state, &error),
+            Step::Refused => state.refused = state.submitted.take().map(|(flush, _)| flush),
+            Step::Durable => {
+                let (flush, _) = state.submitted.take().expect("it has just been used");
+                self.confirm(&mut state, &flush);
+                self.is_flusher_busy.store(false, Relaxed);
+                drop(state);
+                self.wake_shards(|waker| waker.is_armed.swap(false, SeqCst));
+            }
+        }
+        true
     }
 
     /// The flusher stays busy after this, so no other batch begins.
@@ -424,15 +501,18 @@ impl Shared {
     }
 
     /// Begins a batch for the flusher, or marks the flusher idle. It does neither while a result has
-    /// yet to be collected.
-    fn next_batch(&self) -> Option<(Flush, Duration)> {
+    /// yet to be collected. It also returns the delay to pretend, and whether the batch may be submitted.
+    fn next_batch(&self) -> Option<(Flush, Duration, bool)> {
         let mut state = self.lock();
         if state.submitted.is_some() {
             return None;
         }
+        if let Some(flush) = state.refused.take() {
+            return Some((flush, Duration::ZERO, false));
+        }
         let flush = self.is_flusher_busy.load(Relaxed).then(|| state.log.begin_flush()).flatten();
         self.is_flusher_busy.store(flush.is_some(), Relaxed);
-        Some((flush?, state.delay))
+        Some((flush?, state.delay, true))
     }
 
     fn wake_shards(&self, is_wanted: impl Fn(&Waker) -> bool) {
@@ -476,7 +556,7 @@ mod tests {
             0 => Err(io::Error::from_raw_os_error(libc::ENOSPC)),
             _ => Ok(()),
         };
-        let mut first = FileJournal::start(log, None, Duration::ZERO, disk).unwrap();
+        let mut first = FileJournal::start(log, 0, None, Duration::ZERO, disk).unwrap();
         first.set_flush_delay(Duration::from_nanos(1));
         let second = first.share().unwrap();
         for mut journal in [first, second] {

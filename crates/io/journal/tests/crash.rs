@@ -15,7 +15,7 @@ use emberfs_journal::{
 };
 use emberfs_types::{
     CopyMetadata, Epoch, Index, Integrity, Journal, JournalCopy, JournalEntry, JournalMark,
-    Membership, Placement, Position, Record, VolumeId,
+    Membership, Placement, Position, Record, Version, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -123,6 +123,20 @@ impl Model {
         (self.essence(&state) == found).then_some(()).ok_or("not a prefix with all flushed".into())
     }
 
+    /// A crash, and then damage to a page of the last batch or of those just before it.
+    fn check_damage(
+        &self,
+        disk: &SimMedium,
+        last: &Flush,
+        rng: &mut SmallRng,
+    ) -> Result<(), String> {
+        let (mut disk, end) = (disk.crashed(rng.random()), last.pages().next().unwrap().end);
+        let page = end.saturating_sub(rng.random_range(1..8) * PAGE);
+        disk.write(page, &[0x55; PAGE as usize]);
+        let is_reported = read_journal(disk.clone()).unwrap().damage.is_some();
+        if is_reported { Ok(()) } else { self.check(disk, rng.random()) }
+    }
+
     /// Volume 0 is stuck: it is seldom written and hardly ever released.
     fn step(&mut self, log: &mut impl Journal, rng: &mut SmallRng) {
         let volume = VolumeId(if rng.random_bool(0.05) { 0 } else { rng.random_range(1..4) });
@@ -179,7 +193,7 @@ impl Model {
 }
 
 /// Runs generations of a daemon on one disk. Each ends in a kill or a loss of power.
-fn run(seed: u64, skip: Skip) -> Result<(), String> {
+fn run(seed: u64, skip: Skip, is_mirrored: bool) -> Result<(), String> {
     let mut rng = SmallRng::seed_from_u64(seed);
     let images = Rc::new(RefCell::new(Vec::new()));
     let crash_at_each = |model: &Model, rng: &mut SmallRng| {
@@ -200,6 +214,9 @@ fn run(seed: u64, skip: Skip) -> Result<(), String> {
             log.release(volume, index);
         }
 
+        if is_mirrored {
+            log.set_version(Version::V5);
+        }
         let mut under_way = VecDeque::<Flush>::new();
         for _ in 0..[3, 20, 400][rng.random_range(0..3)] {
             match rng.random_range(0..10) {
@@ -209,6 +226,10 @@ fn run(seed: u64, skip: Skip) -> Result<(), String> {
                     log.complete(&flush).unwrap();
                     crash_at_each(&model, &mut rng)?;
                     model.confirm(flush.mark);
+                    if is_mirrored {
+                        model.check_damage(&log.medium().disk, &flush, &mut rng)?;
+                        _ = rng.random_bool(0.2) && log.mark_idle();
+                    }
                 }
                 _ => model.step(&mut log, &mut rng),
             }
@@ -222,7 +243,14 @@ fn run(seed: u64, skip: Skip) -> Result<(), String> {
 #[test]
 fn a_crash_at_any_flush_point_leaves_a_prefix_with_all_that_was_flushed() {
     for seed in 0..100 {
-        run(seed, |_| false).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        run(seed, |_| false, false).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+}
+
+#[test]
+fn with_mirrors_it_does_so_too_and_a_damaged_page_is_mended_or_reported() {
+    for seed in 0..100 {
+        run(seed, |_| false, true).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
     }
 }
 
@@ -234,7 +262,10 @@ fn removing_any_kind_of_flush_is_caught() {
         ("what a killed daemon left", |pages| *pages == (0..SIZE)),
     ];
     for (kind, skip) in kinds {
-        assert!((0..100).any(|seed| run(seed, skip).is_err()), "not flushing {kind} went unseen");
+        for is_mirrored in [false, true] {
+            let is_caught = (0..100).any(|seed| run(seed, skip, is_mirrored).is_err());
+            assert!(is_caught, "not flushing {kind} went unseen");
+        }
     }
 }
 
@@ -489,7 +520,7 @@ fn the_format_does_not_change_without_its_version() {
 fn damage_to_record(log: &Log<SimMedium>, index: u64) -> Option<Damaged> {
     let mut disk = log.medium().crashed(1);
     let is_it = |it: &RecordPlace| (it.volume, it.position.index) == (VolumeId::ROOT, Index(index));
-    disk.damage(record_places(disk.clone()).into_iter().rfind(is_it).unwrap().body_offset?);
+    disk.damage(*record_places(disk.clone()).into_iter().rfind(is_it).unwrap().offsets.first()?);
     read_journal(disk).unwrap().damage
 }
 
@@ -533,11 +564,15 @@ fn a_marker_vouches_for_a_record_only_once_that_is_flushed() {
 #[should_panic(expected = "taken for a crash")]
 fn known_bug_damage_to_a_confirmed_record_and_to_all_that_follows_it_is_reported() {
     let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+    log.set_version(Version::V5);
     assert!(append(&mut log, 0, 1, 100));
     settle(&mut log);
+    log.mark_idle();
+    settle(&mut log);
     let mut disk = log.medium().crashed(1);
-    let record = record_places(disk.clone())[0].body_offset.unwrap();
-    (record..record + 3 * PAGE).for_each(|offset| disk.damage(offset));
+    for record in record_places(disk.clone()).remove(0).offsets {
+        (record..record + 3 * PAGE).for_each(|offset| disk.damage(offset));
+    }
     assert!(read_journal(disk).unwrap().damage.is_some(), "taken for a crash");
 }
 

@@ -8,7 +8,7 @@ use emberfs_journal::{
 };
 use emberfs_types::{
     CaughtUp, CopyMetadata, Epoch, Index, Integrity, Journal, JournalEntry, Membership, Placement,
-    Position, Record, VolumeId,
+    Position, Record, Version, VolumeId,
 };
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -32,6 +32,12 @@ fn record(index: u64) -> Record {
     Record { position, body: index.to_le_bytes().repeat(12_345).into() }
 }
 
+/// A record that is small enough to be mirrored.
+fn small_record(index: u64) -> Record {
+    let Record { position, body } = record(index);
+    Record { position, body: body.slice(..50_000) }
+}
+
 fn append(journal: &mut FileJournal, index: u64) {
     journal.append(VolumeId::ROOT, &JournalEntry::Record(record(index))).unwrap();
 }
@@ -40,9 +46,13 @@ fn commit(journal: &mut FileJournal, index: u64) {
     commit_to(journal, VolumeId::ROOT, index);
 }
 
-/// Runs the loop of a shard that sleeps whenever it may, until the record is flushed.
 fn commit_to(journal: &mut FileJournal, volume: VolumeId, index: u64) {
-    let mark = journal.append(volume, &JournalEntry::Record(record(index))).unwrap();
+    commit_record(journal, volume, record(index));
+}
+
+/// Runs the loop of a shard that sleeps whenever it may, until the record is flushed.
+fn commit_record(journal: &mut FileJournal, volume: VolumeId, record: Record) {
+    let mark = journal.append(volume, &JournalEntry::Record(record)).unwrap();
     while journal.flushed().unwrap() < mark {
         journal.start_flush();
         _ = rustix::io::read(journal.wake_fd(), &mut [0; 8]);
@@ -114,6 +124,60 @@ fn losing_unflushed_pages_spares_all_that_was_reported_flushed() {
 }
 
 #[test]
+fn losing_unflushed_pages_ruins_mirrors_too_and_spares_some() {
+    let options = Options { size: Options::SIZE_MIN, faults: true, ..Options::default() };
+    let outcome = |seed| {
+        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let (mut journal, _) = FileJournal::open(dir.path(), options).unwrap();
+        journal.set_version(Version::V5);
+        journal.set_collecting(true);
+        let record = Record { body: small_record(1).body.slice(..2000), ..record(1) };
+        journal.append(VolumeId::ROOT, &JournalEntry::Record(record)).unwrap();
+        journal.start_flush();
+        // Both versions reach the disk, but the daemon dies before it has seen that.
+        let mut ended = [PollFd::from_borrowed_fd(journal.completion_fd(), PollFlags::IN)];
+        assert_eq!(poll(&mut ended, Some(&Timespec { tv_sec: 60, tv_nsec: 0 })), Ok(1));
+        drop(journal);
+        lose_unflushed(dir.path(), seed).unwrap();
+        let (_, recovery) = FileJournal::open(dir.path(), options).unwrap();
+        assert_eq!(recovery.damage, None);
+        (recovery.copies.len(), recovery.mended)
+    };
+    let mut unseen = vec![(0, 0), (1, 0), (1, 1)];
+    let has_seen_all = (0..200).map(outcome).any(|seen| {
+        unseen.retain(|it| *it != seen);
+        unseen.is_empty()
+    });
+    assert!(has_seen_all, "no seed gave {unseen:?} records and repairs");
+}
+
+#[test]
+fn a_mirrored_journal_that_is_idle_or_closed_reports_damage_to_both_versions() {
+    for is_closed in [false, true] {
+        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let options = Options { size: Options::SIZE_MIN, ..Options::default() };
+        let (mut journal, _) = FileJournal::open(dir.path(), options).unwrap();
+        journal.set_version(Version::V5);
+        commit_record(&mut journal, VolumeId::ROOT, small_record(1));
+        let began = std::time::Instant::now();
+        while !is_closed && journal.position().address < 13 * 4096 {
+            assert!(began.elapsed() < Duration::from_secs(30), "nothing follows the last flush");
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        drop(journal);
+        let path = dir.path().join("journal");
+        let mut bytes = std::fs::read(&path).unwrap();
+        let inverted: Vec<_> = bytes.iter().map(|byte| !byte).collect();
+        for at in [offset_of(&bytes, 1), offset_of(&inverted, 1)] {
+            bytes[at] ^= 1;
+        }
+        std::fs::write(&path, bytes).unwrap();
+        let (_, recovery) = FileJournal::open(dir.path(), options).unwrap();
+        assert_eq!(recovery.damage, Some(Damaged::Entries(1)));
+    }
+}
+
+#[test]
 fn shards_that_share_a_journal_each_keep_what_they_were_told_is_flushed() {
     on_each_medium(|dir, options| {
         let options = Options { size: 8 * options.size, ..options };
@@ -150,23 +214,31 @@ fn records_are_durable_whether_the_flusher_or_a_collector_sees_their_write_end()
 
 #[test]
 fn records_are_durable_if_the_kernel_refuses_asynchronous_writes() {
-    for (call, errno) in [(libc::SYS_io_setup, libc::ENOSYS), (libc::SYS_io_submit, libc::EAGAIN)] {
+    // The last takes a batch and its mirror, but not the sync that must follow them.
+    for (call, most, errno) in [
+        (libc::SYS_io_setup, u32::MAX, libc::ENOSYS),
+        (libc::SYS_io_submit, u32::MAX, libc::EAGAIN),
+        (libc::SYS_io_submit, 1, libc::EAGAIN),
+    ] {
         let test = move || {
-            refuse(call, errno);
+            refuse(call, most, errno);
             commit_with_and_without_a_collector();
         };
         std::thread::spawn(test).join().unwrap();
     }
 }
 
-/// Makes a system call fail in this thread, and in the threads that it starts.
+/// Makes a system call fail in this thread, and in the threads that it starts, unless its second
+/// argument is over `most`.
 #[allow(unsafe_code)]
-fn refuse(call: libc::c_long, errno: i32) {
-    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET};
+fn refuse(call: libc::c_long, most: u32, errno: i32) {
+    use libc::{BPF_ABS, BPF_JEQ, BPF_JGT, BPF_JMP, BPF_LD, BPF_RET};
     let rule = |code: u32, k: u32, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
     let mut rules = [
         rule(BPF_LD | BPF_ABS, 0, 0),
-        rule(BPF_JMP | BPF_JEQ, call.try_into().unwrap(), 1),
+        rule(BPF_JMP | BPF_JEQ, call.try_into().unwrap(), 3),
+        rule(BPF_LD | BPF_ABS, 24, 0),
+        libc::sock_filter { jt: 1, ..rule(BPF_JMP | BPF_JGT, most, 0) },
         rule(BPF_RET, libc::SECCOMP_RET_ERRNO | errno.cast_unsigned(), 0),
         rule(BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
     ];
@@ -178,8 +250,16 @@ fn refuse(call: libc::c_long, errno: i32) {
 }
 
 fn commit_with_and_without_a_collector() {
+    commit_by_turns(record, false);
+    commit_by_turns(small_record, true);
+}
+
+fn commit_by_turns(record: fn(u64) -> Record, is_mirrored: bool) {
     on_each_medium(|dir, options| {
         let (mut journal, _) = FileJournal::open(dir, options).unwrap();
+        if is_mirrored {
+            journal.set_version(Version::V5);
+        }
         for index in 1..=500 {
             journal.set_collecting(index % 3 != 0);
             let mark =
@@ -194,7 +274,7 @@ fn commit_with_and_without_a_collector() {
             journal.release(VolumeId::ROOT, Index(index.saturating_sub(20)));
         }
         // Closing waits for a write that nobody has collected.
-        append(&mut journal, 501);
+        journal.append(VolumeId::ROOT, &JournalEntry::Record(record(501))).unwrap();
         journal.start_flush();
         drop(journal);
         let (_, recovery) = FileJournal::open(dir, options).unwrap();

@@ -1,7 +1,9 @@
 //! `emberfs erase`, as an operator sees it.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
+use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -45,9 +47,13 @@ fn wait_for_remains(path: &Path, phrases: &[&str]) {
     assert!(outcome.is_ok(), "expected {phrases:?}, not {last:?}");
 }
 
-/// Whether `grep` with these options finds the marker in any file below `top`.
+/// Whether `grep` with these options finds the marker in any file below `top`. In a journal's mirrors
+/// it is inverted.
 fn has_marker(top: &Path, options: &[&str]) -> bool {
-    Command::new("grep").args(options).args(["-rqsaF", MARKER]).arg(top).status().unwrap().success()
+    let inverted = OsString::from_vec(MARKER.bytes().map(|byte| !byte).collect());
+    let mut grep = Command::new("grep");
+    grep.env("LC_ALL", "C").args(options).args(["-rqsaF", "-e", MARKER, "-e"]).arg(inverted);
+    grep.arg(top).status().unwrap().success()
 }
 
 /// The runbook's commands for erasing a user, with this mount.

@@ -256,7 +256,11 @@ fn a_node_with_a_damaged_journal_starts_on_a_full_disk() {
     });
     cluster.kill(3).unwrap();
     let journal = File::options().write(true).open(&path).unwrap();
-    std::os::unix::fs::FileExt::write_all_at(&journal, b"?", first as u64).unwrap();
+    let inverted = b"first mail".map(|byte| !byte);
+    let mirror = fs::read(&path).unwrap().windows(inverted.len()).position(|it| it == inverted);
+    for at in mirror.into_iter().chain([first]) {
+        std::os::unix::fs::FileExt::write_all_at(&journal, b"?", at as u64).unwrap();
+    }
     disk.fill();
     _ = cluster.start(3);
     let log = || fs::read_to_string(cluster.node_dir(3).join("log")).unwrap();

@@ -220,6 +220,10 @@ impl Coordinator {
             store: self.common.store.counters(),
             backup: self.backups.status(engine.replication.volumes.iter().map(|it| it.volume)),
             journal_fill,
+            journal_mended: self
+                .common
+                .mailboxes
+                .ask(ShardId::FIRST, |shard| shard.engine().journal_mut().mended()),
             fsyncs,
             failed_fsyncs,
             peers,

@@ -320,6 +320,7 @@ impl Shard {
         }
         self.engine.set_time(self.now, wall_clock());
         self.engine.set_version(self.common.version.get());
+        self.engine.journal_mut().set_version(self.common.version.get());
         self.activity.set_time(self.now);
         self.is_polling = poller.is_polling();
         let tree = Tree {
