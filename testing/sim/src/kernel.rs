@@ -276,12 +276,26 @@ impl World {
                 && since + HEAD_START < wait.start
                 && wait.end + HEAD_START < at
         };
+        let is_fair_race = |wait: &Range<Time>| self.was_just_promoted(volume, wait.end);
         if *answer == Err(Errno::EIO)
-            && let Some(&(_, other, _)) = self.served.iter().find(is_preferred)
+            && let Some(&(_, other, _)) =
+                self.served.iter().filter(is_preferred).find(|it| !is_fair_race(&it.2))
         {
             let call = Request::Call(id, Box::new(call.clone())).to_string();
             self.failure.get_or_insert(Failure::Starved { node, other, call, at });
         }
+    }
+
+    /// Whether the volume's primary had taken over so shortly before `then`, that it could not yet have
+    /// heard another node's call. That takes four messages.
+    fn was_just_promoted(&self, volume: VolumeId, then: Time) -> bool {
+        let mut promotions = self.nodes().filter_map(|node| {
+            let machine = self.machine(node);
+            let copies = machine.daemon.as_ref()?.status().replication.volumes;
+            let promoted = copies.into_iter().find(|copy| copy.volume == volume)?.promoted?;
+            self.now().checked_sub(machine.clock.read(self.now()) - promoted)
+        });
+        promotions.any(|at| (at..at + 4 * self.setup.latency).contains(&then))
     }
 
     /// While there is no daemon, the supervisor fails the calls that have waited long enough.
