@@ -39,6 +39,23 @@ a crash before the next batch, and the same on a second copy. The next batch com
 
 Release 0.5 cannot mend, so mirrors begin at version 5. `status` and `emberfs_journal_mended_entries` report repairs. They cannot tell a power cut from damage, so they do not make a node degraded.
 
+## What it gains, and what it costs
+
+These are µs, p50 / p99, on a virtual machine with 32 processors whose host was busy. Variants alternated within one run.
+The first three rows are a C program that keeps journals with group commit on the one disk, with no network or engine. So their last column is the roofline.
+
+| records of 4.6 KB a second | marker | **mirror** | two durable writes | two mirrored batches in flight | writes run ahead of the sync | unprotected |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3,100, on one journal | 378 / 640 | **207 / 484** | 328 / 637 | 203 / 450 | 219 / 464 | 199 / 426 |
+| 3,100, on two of three | 601 / 999 | **401 / 709** | 467 / 873 | 403 / 785 | 393 / 718 | 335 / 700 |
+| 9,300, on two of three | 649 / 1,037 | **538 / 788** | 570 / 962 | 538 / 864 | 490 / 846 | 399 / 707 |
+| a server's load on real nodes, at `opt-level = 2` | 1,151 / 4,801 | **901 / 3,756** | 1,007 / 4,418 | | | 789 / 3,931 |
+
+- **The mirror is within 4% of the roofline's median on a disk of its own, and within 14% of its p99 in every row of the model.**
+- **Overlapping flushes gain nothing,** so a commit still waits for the flush before it. Four in flight were worse than two. This disk serves one request at a time, so an overlap only makes each flush slower. A disk with real queues may differ.
+- Mirroring only batches of up to 40 KB gave 926 / 5,273 on real nodes, so the limit stays at 256 KB.
+- A journal writes up to twice the bytes. While its disk hangs it holds a quarter as much. In the simulator, whose journals have 512 KB, 17% more calls failed while two disks crawled.
+
 ## The attack
 
 Someone who had not written it read the code, and ran 21 rounds on real disks' power cuts under load, after hung, slow and failed flushes. Each then damaged a page, a sector, 1 MB or the mirror in both journals that had the last message.
