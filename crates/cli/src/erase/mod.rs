@@ -9,22 +9,25 @@ mod target;
 mod tree;
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use emberfs_backup::Repository;
 use emberfs_types::TrashOp;
 
 use crate::backup::{Location, Ownership};
+use crate::show::{safe, safe_lines};
 use crate::undelete;
 use target::Target;
 
 #[derive(Args)]
 #[expect(clippy::struct_excessive_bools, reason = "they are independent options")]
 pub struct Arguments {
-    /// The user's directory or file, in a mount. It must lie within one volume, below its top
-    path: PathBuf,
+    /// Each user's directory or file, in a mount. It must lie within one volume, below its top. All are checked
+    /// before the first is erased
+    #[arg(value_name = "PATH", required = true)]
+    paths: Vec<PathBuf>,
     /// Change nothing, and say what remains of an earlier erasure. The exit code is 0 if nothing does
     #[arg(long, conflicts_with_all = ["yes", "already_removed", "take_over"])]
     status: bool,
@@ -41,35 +44,42 @@ pub struct Arguments {
     location: Location,
     #[command(flatten)]
     ownership: Ownership,
-    /// Print JSON
+    /// Print a line of JSON for each path
     #[arg(long)]
     json: bool,
 }
 
+/// What an erasure would destroy.
+struct Doomed {
+    path: PathBuf,
+    live: usize,
+    removed: usize,
+}
+
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let target = Target::find(&arguments.path)?;
-    let repository = arguments.open_repository(&target)?;
-    let (url, repository) = repository.unzip();
     if arguments.status {
-        return report::status(&target, repository.as_ref(), arguments.json);
+        let errors = arguments.paths.iter().filter_map(|path| arguments.report_status(path).err());
+        let last = errors.reduce(|earlier, later| {
+            eprintln!("emberfs: {}", safe_lines(&format!("{earlier:#}")));
+            later
+        });
+        return last.map_or(Ok(()), Err);
     }
-    discard::expect_supported(&target)?;
-    let live = target.list()?;
-    let removed = discard::in_trash(&target, &live)?.own.len();
-    ensure!(
-        live.len() + removed > 0 || arguments.already_removed || target.erased_at()?.is_some(),
-        "{target} does not exist, and the trash has nothing of it. If the path is right, give \
-         --already-removed"
-    );
+    let mut all: Vec<_> =
+        arguments.paths.iter().map(|it| arguments.check(it)).collect::<Result<_>>()?;
+    all.sort_by(|one, two| one.path.cmp(&two.path));
+    if let Some([outer, inner]) = all.windows(2).find(|it| it[1].path.starts_with(&it[0].path)) {
+        bail!("{} is given with {}, which covers it", safe(&inner.path), safe(&outer.path));
+    }
     if !arguments.yes {
-        confirm(&target, live.len(), removed)?;
+        confirm(&all)?;
     }
-    if let Some(repository) = &repository {
-        arguments.ownership.assume(repository, &target.cluster.config)?;
+    for (done, Doomed { path, .. }) in all.iter().enumerate() {
+        arguments.erase_and_report(path).map_err(|error| match all.len() - done - 1 {
+            0 => error,
+            left => error.context(format!("at {}, with {left} more paths untouched", safe(path))),
+        })?;
     }
-    let (time, spared) = erase(&target, repository.as_ref())
-        .context("the erasure is NOT complete; run the command again with --already-removed")?;
-    report::erased(&target, time, spared, url.as_deref(), arguments.json);
     Ok(())
 }
 
@@ -96,6 +106,39 @@ fn erase(
 }
 
 impl Arguments {
+    fn report_status(&self, path: &Path) -> Result<()> {
+        let target = Target::find(path)?;
+        let repository = self.open_repository(&target)?;
+        report::status(&target, repository.as_ref().map(|it| &it.1), self.json)
+    }
+
+    /// Fails unless the path can be erased, and changes nothing.
+    fn check(&self, path: &Path) -> Result<Doomed> {
+        let target = Target::find(path)?;
+        self.open_repository(&target)?;
+        discard::expect_supported(&target)?;
+        let live = target.list()?;
+        let removed = discard::in_trash(&target, &live)?.own.len();
+        ensure!(
+            live.len() + removed > 0 || self.already_removed || target.erased_at()?.is_some(),
+            "{target} does not exist, and the trash has nothing of it. If the path is right, give \
+             --already-removed"
+        );
+        Ok(Doomed { path: target.path, live: live.len(), removed })
+    }
+
+    fn erase_and_report(&self, path: &Path) -> Result<()> {
+        let target = Target::find(path)?;
+        let (url, repository) = self.open_repository(&target)?.unzip();
+        if let Some(repository) = &repository {
+            self.ownership.assume(repository, &target.cluster.config)?;
+        }
+        let (time, spared) = erase(&target, repository.as_ref())
+            .context("the erasure is NOT complete; run the command again with --already-removed")?;
+        report::erased(&target, time, spared, url.as_deref(), self.json);
+        Ok(())
+    }
+
     /// The repository and its URL, if the volume has one.
     fn open_repository(&self, target: &Target) -> Result<Option<(String, Repository)>> {
         // This also fails if the cluster is too old to record an erasure.
@@ -120,11 +163,19 @@ impl Arguments {
     }
 }
 
-fn confirm(target: &Target, live: usize, removed: usize) -> Result<()> {
-    let name = target.path.file_name().unwrap_or_default().to_string_lossy();
+fn confirm(all: &[Doomed]) -> Result<()> {
+    for Doomed { path, live, removed } in all {
+        eprintln!(
+            "This destroys {}: {live} files and directories, and {removed} more in the trash.",
+            safe(path)
+        );
+    }
+    let name = match all {
+        [only] => only.path.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+        _ => format!("{} paths", all.len()),
+    };
     eprint!(
-        "This destroys {target}: {live} files and directories, and {removed} more in the trash. \
-         Neither `undelete` nor a restore will bring them back.\nType \"{}\" to go on: ",
+        "Neither `undelete` nor a restore will bring them back.\nType \"{}\" to go on: ",
         name.escape_debug()
     );
     let mut answer = String::new();

@@ -209,3 +209,28 @@ fn erase_waits_for_an_open_file_and_reaches_a_node_that_was_down() {
     cluster.start(3).unwrap();
     wait_for_remains(&home, &[]);
 }
+
+#[test]
+fn many_paths_are_erased_only_if_each_can_be() {
+    let cluster = healthy(builder());
+    let home = |name: &str| cluster.mount(1).join(name);
+    for name in ["ada", "bob", "eve"] {
+        fs::create_dir(home(name)).unwrap();
+        fs::write(home(name).join("mail"), MARKER).unwrap();
+    }
+    let both = |other: &str| {
+        let mut command = erase(&home("ada"), &["--yes"]);
+        command.arg(home(other));
+        command
+    };
+    for (other, why) in
+        [("typo", "does not exist"), ("ada/mail", "covers it"), ("ada", "covers it")]
+    {
+        expect_failure(&mut both(other), why);
+        assert!(home("ada/mail").exists());
+    }
+    let output = both("bob").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(output.stdout.lines().count(), 2);
+    assert_eq!(["ada", "bob", "eve"].map(|name| home(name).exists()), [false, false, true]);
+}
