@@ -349,8 +349,9 @@ impl Callers {
         }
     }
 
-    /// Notes that a lock is lost. Gives the live heads that still had it, which count as fenced for that.
-    pub fn lose_lock(&self, id: Serial, ends_unseen: bool) -> Vec<ProcessId> {
+    /// Notes that a lock is lost. Gives the live heads that still had it. They are now losers, whose fences
+    /// must be stored, unless that is done because the lock `was_lost` under an earlier daemon.
+    pub fn lose_lock(&self, id: Serial, ends_unseen: bool, was_lost: bool) -> Vec<ProcessId> {
         let table = &mut *self.write();
         let lost = Some(table.take_serial());
         let family = table.families.get_mut(id);
@@ -359,11 +360,16 @@ impl Callers {
         let (mut heads, exited): (Vec<_>, Vec<_>) =
             all.partition(|&it| table.processes.is_watched(it));
         heads.retain(|&it| family.is_held_by(it, Serial::LATEST));
+        let fence = (self.newest(), Some(family.file.volume));
         if let Some(lock) = family.shared {
             table.families.shared.entry(lock.file.volume).or_default().lost += 1;
         }
         for &head in &heads {
-            table.note_fenced(head, id);
+            if was_lost {
+                table.note_fenced(head, id);
+            } else {
+                table.fence_member(head, id, fence);
+            }
         }
         for head in exited {
             table.add_exited_loser(head, self.newest());

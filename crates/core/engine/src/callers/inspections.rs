@@ -189,10 +189,8 @@ impl Callers {
         (looks.is_under_way, looks.was_too_late) = (false, seen.born.is_none());
         let mut has_lost = false;
         for id in table.sight(seen, self.host()) {
-            has_lost |= table.families.by_id[&id].lost.is_some() && table.note_fenced(process, id);
-        }
-        if has_lost {
-            table.add_loser(process, self.newest());
+            has_lost |= table.families.by_id[&id].lost.is_some()
+                && table.fence_member(process, id, (self.newest(), None));
         }
         has_lost
     }
@@ -214,6 +212,7 @@ impl Callers {
         let (is_lost, is_shared) = (family.lost.is_some(), family.shared.is_some());
         let is_in_doubt = is_lost || now >= table.sessions.get(family.file.volume).1;
         let is_flock = family.shared.is_some_and(|it| it.owner.is_none());
+        let volume = family.file.volume;
         drop(table);
         let is_parent = || self.write().note_closer(id, process, now, self.host());
         let mut has_lost = false;
@@ -226,7 +225,7 @@ impl Callers {
         {
             let mut table = self.write();
             table.add_head(id, process, self.host());
-            has_lost = is_lost && table.note_fenced(process, id);
+            has_lost = is_lost && table.fence_member(process, id, (self.newest(), Some(volume)));
         }
         self.note_leaving(id, process, false, now);
         has_lost
@@ -307,7 +306,7 @@ impl Callers {
             let found = found.map(|(id, it, _)| (id, it.lost.and(Some(it.file.volume))));
             for (id, lost_in) in found.collect::<Vec<_>>() {
                 table.processes.watch(process, host);
-                lost_in.inspect(|_| _ = table.note_fenced(process, id));
+                lost_in.inspect(|_| _ = table.fence_member(process, id, (self.newest(), lost_in)));
                 let member: &mut Option<_> = members.entry(process).or_default();
                 *member = member.or(lost_in);
             }

@@ -69,6 +69,37 @@ impl Table {
         record.loss.latest = Some(Loser { serial, upto, is_told: false, fenced_in: None });
     }
 
+    /// Makes a member of a lost lock's family a loser, unless it has been one for that lock. Returns whether that is news.
+    ///
+    /// Both happen under one hold of the table, or another shard could let a call pass between them. If the member
+    /// is `fenced_in` a volume, that volume's shard must store the fence before it takes another call.
+    pub(super) fn fence_member(
+        &mut self,
+        process: ProcessId,
+        family: Serial,
+        (newest, fenced_in): (Handle, Option<VolumeId>),
+    ) -> bool {
+        let is_news = self.note_fenced(process, family);
+        match fenced_in {
+            _ if !is_news => {}
+            Some(volume) => self.lose(process, volume, Some(newest), false),
+            None => self.add_loser(process, newest),
+        }
+        is_news
+    }
+
+    fn lose(&mut self, process: ProcessId, volume: VolumeId, upto: Option<Handle>, is_told: bool) {
+        let mut loser =
+            Loser { serial: self.take_serial(), upto, is_told, fenced_in: Some(volume) };
+        let loss = &mut self.processes.get_mut(process).expect("a loser is watched").loss;
+        if let Some(earlier) = loss.latest {
+            loser.upto = upto.max(earlier.upto);
+            loser.is_told &= earlier.is_told;
+            loser.fenced_in.take_if(|_| earlier.fenced_in != Some(volume));
+        }
+        loss.latest = Some(loser);
+    }
+
     /// Counts a process as fenced for a family's lock. Returns whether that is news.
     pub(super) fn note_fenced(&mut self, process: ProcessId, family: Serial) -> bool {
         let loss = &mut self.processes.get_mut(process).expect("a member has a record").loss;
@@ -119,18 +150,11 @@ impl Table {
 }
 
 impl Callers {
-    /// Notes that a process has lost a lock, for which it is being fenced in `volume`.
+    /// Notes that an earlier daemon has fenced a process in `volume` for the loss of a lock.
     pub fn lose(&self, process: ProcessId, volume: VolumeId, upto: Option<Handle>, is_told: bool) {
         let mut table = self.write();
-        let mut loser =
-            Loser { serial: table.take_serial(), upto, is_told, fenced_in: Some(volume) };
-        let loss = &mut table.processes.watch(process, self.host()).loss;
-        if let Some(earlier) = loss.latest {
-            loser.upto = upto.max(earlier.upto);
-            loser.is_told &= earlier.is_told;
-            loser.fenced_in.take_if(|_| earlier.fenced_in != Some(volume));
-        }
-        loss.latest = Some(loser);
+        table.processes.watch(process, self.host());
+        table.lose(process, volume, upto, is_told);
     }
 
     /// A process's loss of a lock, unless that has fenced it in `volume` from the start.

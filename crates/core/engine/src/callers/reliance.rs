@@ -228,9 +228,7 @@ impl Callers {
         for id in lost {
             let mut table = self.write();
             table.processes.watch(call.process, self.host());
-            if table.note_fenced(call.process, id) {
-                table.add_loser(call.process, self.newest());
-            }
+            table.fence_member(call.process, id, (self.newest(), None));
         }
         let standing = match (unsure_since, questions.first()) {
             (Some(since), _) => return Standing::Unsure(since),

@@ -56,11 +56,11 @@ impl<L: RecoveryTable> Writers<L> {
     /// Fences the heads of a lock that is lost, and its open file. `file` is the lock's, and `slot` has its entry.
     pub(super) fn lose_lock(&mut self, file: FileId, locker: Locker, slot: Slot) {
         let open = locker.handle.filter(|&handle| self.handles.file(handle).is_some());
-        let is_other = |&it: &_| Some(it) != locker.process.or(locker.exited);
-        let others =
-            self.callers.lose_lock(locker.family, open.is_none()).into_iter().filter(is_other);
-        for process in others.chain(locker.process) {
-            self.fence_loser(process, file.volume);
+        for process in self.callers.lose_lock(locker.family, open.is_none(), false) {
+            // A taker that has exited is still watched while another shard has its last calls.
+            if Some(process) != locker.exited {
+                self.store_loser(process, file.volume);
+            }
         }
         if let (None, Some(taker)) = (locker.process, locker.exited) {
             self.callers.lose_after_exit(taker);
@@ -75,9 +75,9 @@ impl<L: RecoveryTable> Writers<L> {
         self.free(Some(slot));
     }
 
-    fn fence_loser(&mut self, process: ProcessId, volume: VolumeId) {
-        let upto = self.callers.newest();
-        self.callers.lose(process, volume, Some(upto), false);
+    /// Stores the fences of a process that [has become a loser](crate::callers).
+    fn store_loser(&mut self, process: ProcessId, volume: VolumeId) {
+        let Some(upto) = self.callers.loser(process).and_then(|it| it.upto) else { return };
         self.fence(Scope::Process(process, volume), false);
         self.record_lost_locks(process, volume, upto);
     }
@@ -105,7 +105,7 @@ impl<L: RecoveryTable> Writers<L> {
         let open = locker.handle.and_then(|it| self.handles.file(it));
         let Some(file) = file.or(open) else { return self.free(Some(slot)) };
         let locker = self.begin_family(file, locker, None);
-        self.callers.lose_lock(locker.family, open.is_none());
+        self.callers.lose_lock(locker.family, open.is_none(), true);
         let is_told = |&taker: &_| self.callers.loser(taker).is_none_or(|it| it.is_told);
         if let Some(taker) = locker.process.filter(is_told) {
             self.callers.note_leaving(locker.family, taker, true, Instant::default());
@@ -154,7 +154,7 @@ impl<L: RecoveryTable> Writers<L> {
         let is_opener = self.opener(handle) == Some(process);
         for locker in &left {
             if self.callers.note_close(locker.family, process, is_opener, self.now) {
-                self.fence_loser(process, file.volume);
+                self.store_loser(process, file.volume);
             }
         }
         let has_flock = left.iter().any(|it| !it.is_own && it.owner.is_none());
@@ -246,7 +246,7 @@ impl<L: RecoveryTable> Writers<L> {
         self.asks.extend(sightings.iter().filter(is_watched).map(|it| Output::Watch(it.process)));
         let losers: Vec<_> = members.into_iter().filter_map(|it| Some((it.0, it.1?))).collect();
         for &(process, volume) in &losers {
-            self.fence_loser(process, volume);
+            self.store_loser(process, volume);
         }
         let ended = self.lost.by_file.extract_if(.., |key, _| ended.contains(&key.1));
         let slots: Vec<_> = ended.filter_map(|it| it.1.1).collect();

@@ -438,3 +438,20 @@ fn a_strangers_syncfs_does_not_use_up_the_error_of_the_writers_exit() {
     assert!(writers.report_losses(OTHER, FileId::from_number(3), None));
     assert!(writers.has_unreported_loss(WRITER) && !writers.has_unreported_loss(OTHER));
 }
+
+/// `NL2g`. The other shard runs on its own thread, so it can look before the search's shard has stored any fence.
+#[test]
+fn a_member_is_a_loser_in_every_shard_from_the_moment_that_a_search_finds_it() {
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS));
+    let locking = Call { handle: Some(Handle(1)), ..call(WRITER, 2, write()) };
+    writers.opened(Handle(1), locking.file);
+    let slot = writers.reserve_for_lock(0).unwrap();
+    writers.locked(slot, &locking, LockOwner::Flock(Handle(1)), PageCacheRole::Uncached);
+    writers.end_session(VolumeId::ROOT);
+    writers.plan_search();
+    let Some(Output::Search(search)) = writers.asks.pop_back() else { panic!("no search") };
+    let (born, shares) = (Some(Instant(0)), vec![Handle(1)]);
+    let seen = crate::Sighting { process: OTHER, born, shares, ..Default::default() };
+    writers.callers.searched(&search, &[seen]);
+    assert!(writers.missing_fence(OTHER, VolumeId(1), false).is_some());
+}
