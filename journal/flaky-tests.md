@@ -123,5 +123,5 @@ No test's assertions or limits were changed for these.
   The case now runs alone, which protects the others but does not fix it. The search should not open a table again that has failed to open.
 - **PR5** could not set up once, in a minute when every test was several times slower than usual. A build on sixteen cores was running, and so was RC1b. We did not tell the two apart.
 - **PR6** gave 28 of its 30 bystanders `EIO` once, with 28 tests at once on a virtual machine that was short of its host's processors. It now reserves six cores, and has passed twice since.
-- **NL2e** failed once at a1c732d2: the worker's read succeeded. It has not been traced.
+- **NL2e** failed once at a1c732d2: the worker's read succeeded. [A window between two shards](bugs/tl3m-families-across-daemons.md) could cause that, and has been closed.
 - **BC2** failed once there, and once on crowded cores: 10 of 95 deliveries, and 3 of 99, failed as the node stopped. Both came after the gate got its holder. It has not been traced.

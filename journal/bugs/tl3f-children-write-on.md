@@ -19,8 +19,7 @@ These were left open by [TL3](tl3-losers-child-writes.md), [XF1](xf1-gaps-in-loa
 
 - XF2 is back, on purpose: a scheduler's job is fenced with its scheduler.
 - TL3h: an orphan without a mark, whose parent had exited before anything was in doubt.
-- TL3j and TL3k: what [TL3i's fix](tl3i-opener-leaves-a-flock.md) does not reach.
-- TL3m: a told taker's children, if the daemon crashes before its search has ended. The simulator's seeds 2625 and 2844 showed it. The next daemon ends that taker's part at time 0, since it does not know who has been fenced.
+- TL3j, TL3k and TL3m, which were [fixed later](tl3m-families-across-daemons.md).
 - NL2f: the reads of a process that is sent a lock after its loss, by a sender that keeps its descriptor.
 - E10e: strangers that are slow to inspect, beside a lost `flock` that stays open.
 

@@ -114,6 +114,15 @@ impl Mounts {
         self.descriptors(pid, handle).is_some_and(|open| open.has(file))
     }
 
+    /// False if the kernel shows that nothing refers to the ended mount through which `handle` was opened.
+    pub fn may_be_in_use(&self, handle: Handle) -> bool {
+        let backing_devices = Path::new("/sys/class/bdi");
+        self.device(handle).is_some_and(|it| {
+            let name = format!("{}:{}", rustix::fs::major(it), rustix::fs::minor(it));
+            backing_devices.join(name).exists() || !backing_devices.exists()
+        })
+    }
+
     /// Kills the `fail_stop` programs that have a file or their working directory on any of these mounts,
     /// which are all ending. They would get errors for their old files, and go on with new ones.
     pub fn kill_users(&self, fail_stop: &FailStop) -> Result<(), Error> {

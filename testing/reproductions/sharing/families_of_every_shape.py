@@ -166,11 +166,11 @@ class Family:
 
 
 def member(kinds=KINDS):
-    return lambda shape: SHAPES.append((shape, kinds, True))
+    return lambda shape: SHAPES.append((shape, kinds, True)) or shape
 
 
 def stranger(kinds=KINDS):
-    return lambda shape: SHAPES.append((shape, kinds, False))
+    return lambda shape: SHAPES.append((shape, kinds, False)) or shape
 
 
 @member()
@@ -429,7 +429,7 @@ def scripts_orphan_after_the_loss(it):
     return child
 
 
-@member(["flock"])
+@member(SHARED)
 def child_of_an_opener_that_has_closed(it):
     it.take_by_a_child()
     child = it.head.fork()
@@ -438,13 +438,38 @@ def child_of_an_opener_that_has_closed(it):
     return child
 
 
-@member(["flock"])
+@member(SHARED)
 def orphan_of_an_opener(it):
     it.take_by_a_child()
     child = it.head.fork()
     it.head.kill()
     yield
     return child
+
+
+@member(SHARED)
+def child_of_a_receiver_that_has_closed(it):
+    it.take().send_lock(other := it.top.fork()), other.receive_lock()
+    child = other.fork()
+    other.must("drop()")
+    yield
+    return child
+
+
+@member(SHARED)
+def child_of_an_elder_sharer_that_has_closed(it):
+    it.head.must(f"(lock := os.open({it.lock!r}, os.O_RDWR))")
+    sharer = it.head.fork(True)
+    time.sleep(0.05), it.take()
+    child = sharer.fork()
+    sharer.must("drop()")
+    yield
+    return child
+
+
+@stranger(["posix"])
+def stranger_below_a_server_that_has_left_a_workers_own_lock(it):
+    return (yield from child_of_an_opener_that_has_closed(it))
 
 
 @member(SHARED)

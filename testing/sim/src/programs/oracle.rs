@@ -10,8 +10,7 @@
 //!   something to lose in an outage.
 //!
 //! The first rule has the limits that `docs/semantics.md` states. It leaves out an orphan that has neither its
-//! holder's mark nor a descriptor of its holder's, and the descendants of a holder that had left before the loss,
-//! unless that had opened the file of a `flock`.
+//! holder's mark nor a descriptor of its holder's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -42,8 +41,6 @@ struct Tenure {
     taker: ProcessId,
     /// The description that has the lock, if that is shared.
     description: Option<Handle>,
-    /// Who opened that, if the lock is a `flock`.
-    opener: Option<ProcessId>,
     asked: Time,
     /// When the grant returned. Without one, nobody knows whether the lock was granted.
     granted: Option<Time>,
@@ -132,13 +129,11 @@ impl Oracle {
     pub fn locked(&mut self, deed: &Deed, lock: Target, table: &ProcessTable) {
         let (taker, tenure) = (deed.process, self.tenures.len());
         let description = deed.handle.filter(|_| lock.purpose.is_shared());
-        let flock = description.filter(|_| lock.purpose == Use::Flock);
         self.tenures.push(Tenure {
             lock,
             node: deed.node,
             taker,
             description,
-            opener: flock.map(|it| table.descriptions[&it].opener),
             asked: deed.during.start,
             granted: (!deed.has_failed).then_some(deed.during.end),
             held_until: deed.during.start,
@@ -297,12 +292,9 @@ impl Oracle {
             let mut is_stopped = false;
             for &Reliance { tie, holder } in reliances {
                 let Some(passed) = passed[tie.tenure] else { continue };
-                let Tenure { lock, taker, opener, asked, released, .. } = self.tenures[tie.tenure];
-                let is_bound = if is_lost(tie.tenure) {
-                    holder.left.is_none_or(|it| it > passed) || opener == Some(tie.holder)
-                } else {
-                    holder.left.is_none() && Some(deed.during.end) < released
-                };
+                let Tenure { lock, taker, asked, released, .. } = self.tenures[tie.tenure];
+                let is_bound = is_lost(tie.tenure)
+                    || (holder.left.is_none() && Some(deed.during.end) < released);
                 if is_bound && landings.get(number).is_some_and(|&landed| landed > passed) {
                     return Some(format!(
                         "record {number}, {deed:?}. {taker:?} asked for {lock:?} at {asked:?}. That had passed \

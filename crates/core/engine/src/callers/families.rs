@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::inspections::BIRTH_TICK;
+use super::processes::{Process, Processes};
 use super::{Callers, Host, Serial, Table};
 
 /// A lock that is still held keeps this many heads that have exited.
@@ -71,6 +72,20 @@ pub(super) struct Head {
     pub told: Instant,
     /// When it last closed or unlocked the file. Its earlier calls still rely on the lock.
     left: Serial,
+    /// A search has fenced the members that were born of it until then.
+    pub searched: Instant,
+    /// The same under an earlier daemon. Those members have their fences, and must not get second ones.
+    pub spared: Instant,
+}
+
+/// What the next daemon needs to know of a [`Head`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub process: ProcessId,
+    until: Instant,
+    is_done: bool,
+    told: Instant,
+    searched: Instant,
 }
 
 impl Family {
@@ -92,6 +107,14 @@ impl Family {
     /// Whether an inspection of a process could show nothing new.
     pub fn knows(&self, process: ProcessId) -> bool {
         self.head(process).is_some_and(|it| it.until == Instant::NEVER || it.is_done)
+    }
+
+    /// The taker, if it must be inspected to tell whether a head that has left ever shared the lock. Nothing in the
+    /// request for an `fcntl` lock says whether that is the open file's or the process's own.
+    pub fn witness_for(&self, head: &Head, processes: &Processes) -> Option<ProcessId> {
+        self.shared?.owner?;
+        let taker = self.taker.filter(|&it| it != head.process && processes.is_watched(it))?;
+        (processes.get(taker)?.looks.asked.0 < head.left).then_some(taker)
     }
 
     /// Whether a head counted as having the lock when its call `arrived`. A taker always does.
@@ -185,8 +208,8 @@ impl Table {
             None => {
                 let is_done = record.loss.was_told_of(id);
                 let until = if is_done { Instant::default() } else { Instant::NEVER };
-                let (told, left) = (until, Serial::default());
-                family.heads.push(Head { process, until, is_done, told, left });
+                let (told, (left, searched, spared)) = (until, Default::default());
+                family.heads.push(Head { process, until, is_done, told, left, searched, spared });
                 record.leads.push(id);
                 self.processes.mark(process, host);
             }
@@ -216,9 +239,19 @@ impl Table {
             && self.families.by_id[&id].head(parent).is_none_or(|it| it.until < until)
         {
             self.add_head(id, parent, host);
-            self.families.get_mut(id).end_part(parent, false, until);
+            self.note_leaving(id, parent, false, until);
         }
         is_parent
+    }
+
+    fn note_leaving(&mut self, id: Serial, process: ProcessId, has_unlocked: bool, now: Instant) {
+        let (serial, family) = (self.take_serial(), self.families.get_mut(id));
+        family.end_part(process, has_unlocked, now);
+        family.closed = serial;
+        if let Some(head) = family.heads.iter_mut().find(|it| it.process == process) {
+            head.left = serial;
+            family.is_at_large |= !has_unlocked;
+        }
     }
 
     pub(super) fn remove_head(&mut self, id: Serial, process: ProcessId) {
@@ -226,6 +259,16 @@ impl Table {
         let record = self.processes.get_mut(process).expect("a head has a record");
         record.leads.retain(|it| *it != id);
         self.processes.release(process);
+    }
+
+    /// Learns that a lock is its taker's own, so that nobody else has had it.
+    pub(super) fn unshare(&mut self, id: Serial) {
+        self.families.set_shared(id, None);
+        let Family { taker, heads, .. } = &self.families.by_id[&id];
+        let others = heads.iter().map(|it| it.process).filter(|it| taker.is_some_and(|t| t != *it));
+        for process in others.collect::<Vec<_>>() {
+            self.remove_head(id, process);
+        }
     }
 
     pub(super) fn end_family(&mut self, id: Serial) {
@@ -264,11 +307,12 @@ impl Table {
         for id in self.led_by(process).map(|it| it.0).collect::<Vec<_>>() {
             let family = self.families.get_mut(id);
             family.end_part(process, true, now);
-            let has_exited = |it: &&Head| !self.processes.is_watched(it.process);
-            let exited: Vec<_> =
-                family.heads.iter().filter(has_exited).map(|it| it.process).collect();
-            if family.lost.is_none() && exited.len() >= EXITED_HEADS_MAX {
-                self.remove_head(id, exited[0]);
+            let has_exited = |it: &ProcessId| !self.processes.is_watched(*it);
+            let exited = || family.heads.iter().map(|it| it.process).filter(has_exited);
+            let is_named = |it| self.processes.get(it).is_some_and(Process::is_named);
+            let least_missed = exited().min_by_key(|&it| (Some(it) == family.taker, is_named(it)));
+            if family.lost.is_none() && exited().count() >= EXITED_HEADS_MAX {
+                self.remove_head(id, least_missed.expect("there are many"));
             }
         }
     }
@@ -311,7 +355,7 @@ impl Callers {
 
     /// Learns that a lock is its process's own.
     pub fn unshare(&self, id: Serial) {
-        self.write().families.set_shared(id, None);
+        self.write().unshare(id);
     }
 
     /// Goes on counting an exiting process as a lock's holder, until every shard has taken its last calls.
@@ -324,14 +368,7 @@ impl Callers {
 
     /// Notes that a process has closed a descriptor for a lock's open file, or `has_unlocked` it.
     pub fn note_leaving(&self, id: Serial, process: ProcessId, has_unlocked: bool, now: Instant) {
-        let mut table = self.write();
-        let (serial, family) = (table.take_serial(), table.families.get_mut(id));
-        family.end_part(process, has_unlocked, now);
-        family.closed = serial;
-        if let Some(head) = family.heads.iter_mut().find(|it| it.process == process) {
-            head.left = serial;
-            family.is_at_large |= !has_unlocked;
-        }
+        self.write().note_leaving(id, process, has_unlocked, now);
     }
 
     /// Notes that a head had closed a lock's open file under an earlier daemon.
@@ -339,13 +376,36 @@ impl Callers {
         self.write().families.get_mut(id).is_at_large = true;
     }
 
-    /// Takes a head whose part had ended under an earlier daemon. Its exit must be reported.
-    pub fn recall_head(&self, id: Serial, process: ProcessId, until: Instant) {
+    /// The heads that the next daemon could not find, or would take for too much. While a lock is held,
+    /// its taker may take it again, and so counts as having it.
+    pub fn parts(&self, id: Serial) -> Vec<Part> {
+        let table = self.read();
+        let Family { heads, taker, lost, .. } = &table.families.by_id[&id];
+        let is_needed = |it: &&Head| {
+            let has_ended = it.until < Instant::NEVER;
+            let has_news =
+                has_ended || it.told < Instant::NEVER || it.searched > Instant::default();
+            if Some(it.process) == *taker { lost.is_some() && has_news } else { has_ended }
+        };
+        let part = |&Head { process, until, is_done, told, searched, .. }: &Head| Part {
+            process,
+            until,
+            is_done,
+            told,
+            searched,
+        };
+        heads.iter().filter(is_needed).map(part).collect()
+    }
+
+    /// Takes a head of an earlier daemon. Its exit must be reported.
+    pub fn recall_head(&self, id: Serial, Part { process, until, is_done, told, searched }: Part) {
         let mut table = self.write();
-        let family = table.families.get_mut(id);
-        if family.taken.at <= until && family.head(process).is_none() {
-            table.add_head(id, process, self.host());
-            table.families.get_mut(id).end_part(process, false, until);
+        table.add_head(id, process, self.host());
+        if until < Instant::NEVER {
+            table.note_leaving(id, process, is_done, until);
+        }
+        for head in table.families.get_mut(id).heads.iter_mut().filter(|it| it.process == process) {
+            (head.told, head.searched, head.spared) = (told, searched, searched);
         }
     }
 
@@ -357,8 +417,11 @@ impl Callers {
         let family = table.families.get_mut(id);
         (family.lost, family.ends_unseen, family.needs_search) = (lost, ends_unseen, true);
         let all = family.heads.iter().map(|it| it.process);
+        // The exit of an earlier daemon's head has yet to be reported.
+        let has_gone =
+            |it| !family.is_held_by(it, Serial::LATEST) && self.host().parent(it).is_none();
         let (mut heads, exited): (Vec<_>, Vec<_>) =
-            all.partition(|&it| table.processes.is_watched(it));
+            all.partition(|&it| table.processes.is_watched(it) && !has_gone(it));
         heads.retain(|&it| family.is_held_by(it, Serial::LATEST));
         let fence = (self.newest(), Some(family.file.volume));
         if let Some(lock) = family.shared {

@@ -70,13 +70,13 @@ pub(super) struct Looks {
     /// See [`Sighting::born`]. It is [`Instant::NEVER`] if the process ended first.
     pub born: Option<Instant>,
     /// When its descriptors were last asked about.
-    asked: (Serial, Instant),
+    pub asked: (Serial, Instant),
     is_under_way: bool,
     /// It had let go of its descriptors, so it may have had any open file.
     pub was_too_late: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Question {
     Birth(ProcessId),
     Descriptors(ProcessId),
@@ -105,7 +105,7 @@ impl Table {
         let ids = first.min().zip(locks).map(|(first, it)| it.ids.range(first..=call.arrived));
         let own = self.processes.get(call.process);
         ids.into_iter().flatten().filter_map(move |&id| {
-            let is_settled = ties.iter().any(|it| it.0 == id && !matches!(it.2, Tie::Undated(_)))
+            let is_settled = ties.iter().any(|it| it.0 == id && !matches!(it.2, Tie::Unsettled(_)))
                 || own.is_some_and(|it| it.loss.is_fenced_for(id));
             let family = Some(&self.families.by_id[&id]).filter(|_| !is_settled)?;
             // An earlier inspection will do for a read, unless the file may be in a socket. That doubt slows only
@@ -147,11 +147,16 @@ impl Table {
                 matches!(question, Question::Descriptors(_)).then(|| (self.take_serial(), now));
             let ids = asked.iter().flat_map(|_| self.families.shared.values());
             let families = ids.flat_map(|it| &it.ids).map(|id| &self.families.by_id[id]);
-            let locks = families.filter(|it| !it.knows(process)).filter_map(|it| {
-                // In the fault that cost the lock, a close may have been failed before it reached the engine.
-                let has_file = |&taker: &_| it.lost.is_none() && !it.is_at_large && it.knows(taker);
-                Some(SharedLock { taker: it.taker.filter(has_file), ..it.shared? })
-            });
+            let is_witness = |it: &Family| {
+                it.heads.iter().any(|head| it.witness_for(head, &self.processes) == Some(process))
+            };
+            let locks =
+                families.filter(|it| !it.knows(process) || is_witness(it)).filter_map(|it| {
+                    // In the fault that cost the lock, a close may have been failed before it reached the engine.
+                    let has_file =
+                        |&taker: &_| it.lost.is_none() && !it.is_at_large && it.knows(taker);
+                    Some(SharedLock { taker: it.taker.filter(has_file), ..it.shared? })
+                });
             let (locks, is_caller) = (locks.collect(), process == caller);
             let is_loser = self.has_lost_since(process, Serial::default());
             let inspection = Inspection { process, locks, is_caller, is_loser, asked };
@@ -173,7 +178,7 @@ impl Table {
                 self.add_head(id, seen.process, host);
                 shared.push(id);
             } else if lock.owner.is_some() && seen.unshared.contains(&lock.handle) {
-                self.families.set_shared(id, None);
+                self.unshare(id);
             }
         }
         shared
@@ -197,9 +202,9 @@ impl Callers {
 
     /// Notes that a process is closing a descriptor for a lock's open file. Returns whether it has yet to be fenced.
     ///
-    /// If the lock is lost or in doubt, an opener, a parent or an exiting process becomes a head first, since no search may
-    /// find it any more. Any other may be a child that is only starting a program. A parent is known by its child's close.
-    /// The opener of a `flock` becomes a head at any time, since the lock may outlast its part.
+    /// An opener or a parent becomes a head first, since no search may find it any more, and the lock may outlast its part.
+    /// So does an exiting process if the lock is lost or in doubt. Any other may be a child that is only starting
+    /// a program. A parent is known by its child's close.
     pub fn note_close(
         &self,
         id: Serial,
@@ -214,14 +219,15 @@ impl Callers {
         let is_flock = family.shared.is_some_and(|it| it.owner.is_none());
         let volume = family.file.volume;
         drop(table);
-        let is_parent = || self.write().note_closer(id, process, now, self.host());
-        let mut has_lost = false;
         if is_in_doubt && self.host().is_prober(process) {
             return false;
-        } else if (is_in_doubt || (is_flock && is_opener))
-            && is_shared
+        }
+        let mut has_lost = false;
+        if is_shared
             && process.pid != 0
-            && (is_opener || is_parent() || self.host().is_exiting(process))
+            && (self.write().note_closer(id, process, now, self.host())
+                || (is_opener && (is_flock || is_in_doubt))
+                || (is_in_doubt && self.host().is_exiting(process)))
         {
             let mut table = self.write();
             table.add_head(id, process, self.host());
@@ -300,9 +306,7 @@ impl Callers {
         for &Sighting { process, .. } in sightings {
             let caller = emberfs_types::Caller { process, ..Default::default() };
             let ties = table.ties(&Reliant::reader(&caller, VolumeId::ROOT));
-            let found = ties
-                .into_iter()
-                .filter(|it| it.2 == Tie::Member && search.families.contains_key(&it.0));
+            let found = ties.into_iter().filter(|it| search.families.contains_key(&it.0));
             let found = found.map(|(id, it, _)| (id, it.lost.and(Some(it.file.volume))));
             for (id, lost_in) in found.collect::<Vec<_>>() {
                 table.processes.watch(process, host);
@@ -321,8 +325,16 @@ impl Callers {
             };
             // A close during the search may have followed a sighting.
             family.is_at_large = family.needs_search || !located.contains(&id);
+            for at in 0..family.heads.len() {
+                let head = family.heads[at];
+                if parents.contains_key(&head.process) || search.heads.contains(&head.process) {
+                    family.heads[at].searched = search.asked.min(head.until);
+                }
+            }
             let has_ended = |it: &Head| search.asked - it.until > BIRTH_TICK;
+            // The lock's entry names the taker, so only that head's own entry can say that it has ended.
             let mut heads = family.heads.clone();
+            heads.retain(|it| Some(it.process) != family.taker);
             heads.retain(|it| has_ended(it) && !table.processes.is_watched(it.process));
             for head in heads {
                 table.remove_head(id, head.process);

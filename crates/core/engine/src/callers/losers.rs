@@ -230,4 +230,9 @@ impl Callers {
             table.note_head_told(process, now);
         }
     }
+
+    /// Notes that a head had been told of the loss of its locks by this time.
+    pub fn note_head_told(&self, process: ProcessId, told: Instant) {
+        self.write().note_head_told(process, told);
+    }
 }

@@ -67,8 +67,8 @@ pub(crate) enum Standing {
 pub(super) enum Tie {
     Member,
     Lent,
-    /// It takes this process's time of birth to tell.
-    Undated(ProcessId),
+    /// It takes an inspection to tell.
+    Unsettled(Question),
 }
 
 pub(super) type Ties<'a> = SmallVec<[(Serial, &'a Family, Tie); 4]>;
@@ -121,10 +121,14 @@ impl Table {
                     |born, end| born == Instant::NEVER || (family.taken.at..=end).contains(&born);
                 let tie = match (own.looks.born, child.1.looks.born) {
                     _ if family.taken.at == Instant::NEVER => None,
-                    (None, _) => Some(Tie::Undated(call.process)),
-                    (Some(born), _) if !is_within(born, last_birth) => None,
-                    (_, None) => Some(Tie::Undated(child.0)),
-                    (_, Some(born)) => is_within(born, head.told).then_some(Tie::Member),
+                    (None, _) => Some(Tie::Unsettled(Question::Birth(call.process))),
+                    (Some(born), _) if !is_within(born, last_birth) || born <= head.spared => None,
+                    (_, None) => Some(Tie::Unsettled(Question::Birth(child.0))),
+                    (_, Some(born)) if !is_within(born, head.told) => None,
+                    _ => Some(match family.witness_for(head, &self.processes) {
+                        Some(taker) => Tie::Unsettled(Question::Descriptors(taker)),
+                        None => Tie::Member,
+                    }),
                 };
                 ties.extend(tie.map(|tie| (*id, family, tie)));
             }
@@ -149,7 +153,7 @@ impl Table {
         for &(id, family, tie) in &ties {
             match (tie, family.lost, self.lapse(call, family.file.volume, now)) {
                 (_, None, None) => {}
-                (Tie::Undated(process), ..) => doubts.questions.push(Question::Birth(process)),
+                (Tie::Unsettled(question), ..) => doubts.questions.push(question),
                 (_, Some(_), _) => doubts.lost.push(id),
                 (_, None, since) => doubts.unsure_since = doubts.unsure_since.or(since),
             }
@@ -254,11 +258,11 @@ impl Callers {
             sessions.extend(is_new.then_some((file.volume, session)));
             is_new
         };
-        let is_undated = |it: &&(_, _, Tie)| matches!(it.2, Tie::Undated(_));
-        let certain = || ties.iter().filter(|it| !is_undated(it));
+        let is_unsettled = |it: &&(_, _, Tie)| matches!(it.2, Tie::Unsettled(_));
+        let certain = || ties.iter().filter(|it| !is_unsettled(it));
         let late = table.left_open_by(call).filter(|it| it.lost.is_none());
         certain().map(|it| it.1).chain(late).for_each(|it| _ = add(it));
-        let mut is_suspected = ties.iter().filter(is_undated).filter(|it| add(it.1)).count() > 0;
+        let mut is_suspected = ties.iter().filter(is_unsettled).filter(|it| add(it.1)).count() > 0;
         for (&volume, locks) in table.families.shared.iter().filter(|it| *it.0 != call.volume) {
             let enough = if locks.lost > 0 { usize::MAX } else { 1 };
             for (family, _) in table.suspicions(call, &ties, volume, None).take(enough) {
@@ -278,12 +282,12 @@ impl Callers {
         let (call, table) = (&guard.call, &mut *self.write());
         for &(volume, _) in &guard.sessions {
             let ties = table.ties(call);
-            let undated = ties.iter().filter_map(|it| match it.2 {
-                Tie::Undated(process) => Some(Question::Birth(process)),
+            let unsettled = ties.iter().filter_map(|it| match it.2 {
+                Tie::Unsettled(question) => Some(question),
                 _ => None,
             });
             let unchecked = table.suspicions(call, &ties, volume, None).take(1).flat_map(|it| it.1);
-            let questions: Vec<_> = undated.chain(unchecked).collect();
+            let questions: Vec<_> = unsettled.chain(unchecked).collect();
             drop(ties);
             let asked = table.ask(call.process, questions, now, asks);
             table.families.shared.entry(volume).and_modify(|it| it.inspections += asked.min(1));

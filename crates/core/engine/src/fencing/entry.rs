@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use emberfs_types::{
-    CallId, Epoch, FileId, Handle, InodeId, Position, ProcessId, RecoveryTable, VolumeId,
+    CallId, Epoch, FileId, Handle, InodeId, Instant, Position, ProcessId, RecoveryTable, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Fence, Locker, Scope, Summary, Unconfirmed, evicted, owed_errors};
+use crate::callers::Part;
 use crate::losses::LossNumber;
 
 /// An entry of the recovery table.
@@ -32,8 +33,7 @@ pub(super) enum RecoveryEntry {
     Newest(VolumeId, Handle),
     /// As [`Self::Lock`], for a lock that [is its process's own](Locker::is_own).
     OwnLock(VolumeId, Locker),
-    /// The taker of this handle's lock has closed a descriptor for it. Since version 5 that may be the opener of a `flock`,
-    /// whose [`ProcessId`] and time of closing then follow.
+    /// The taker of this handle's lock has closed a descriptor for it.
     Left(VolumeId, Handle),
     /// As [`Self::Lock`], for an `fcntl` lock with [this owner](Locker::owner). Its [thread](Locker::thread) may follow.
     RangeLock(VolumeId, Locker, u64),
@@ -60,6 +60,8 @@ pub(super) enum RecoveryEntry {
     Summary(VolumeId, Summary),
     /// Who took a lost lock that nobody shares, or made a lost lock file in this directory. Since version 5.
     LostOwnLock(FileId, Locker),
+    /// A [head](super::heads) of the lock that was taken at this time. Since version 5.
+    Head(VolumeId, Instant, Part),
 }
 
 /// No file has this number, so a [`RecoveryEntry::Told`] with it is about a whole volume.
@@ -93,6 +95,7 @@ impl RecoveryEntry {
             | Self::Summary(volume, _)
             | Self::OwnLock(volume, _)
             | Self::Left(volume, _)
+            | Self::Head(volume, ..)
             | Self::Guarded(volume)
             | Self::Present(volume, _)
             | Self::KnowsLosses(volume, _)
@@ -130,9 +133,6 @@ fn golden() {
     emberfs_golden::Golden::new("recovery-table").postcard::<RecoveryEntry>("entry").check();
     emberfs_golden::Golden::new("lock-thread")
         .postcard::<Option<emberfs_types::Task>>("suffix")
-        .check();
-    emberfs_golden::Golden::new("lock-left")
-        .postcard::<(ProcessId, emberfs_types::Instant)>("suffix")
         .check();
     emberfs_golden::Golden::new("lock-taken").postcard::<crate::callers::Taken>("suffix").check();
 }

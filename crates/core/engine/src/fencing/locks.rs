@@ -104,7 +104,8 @@ impl<L: RecoveryTable> Writers<L> {
         // The library leaves open-file-description locks to the mount.
         let is_own = (role == PageCacheRole::Bypassed && matches!(owner, LockOwner::Range(_)))
             || self.locks.owners.get(&call.caller.process) == Some(&owner);
-        let taken = self.locks.get(call.file, owner).map_or(self.taken_now(call), |it| it.taken);
+        let taken = self.locks.get(call.file, owner).map(|it| it.taken);
+        let taken = taken.unwrap_or_else(|| self.taken_now(call));
         let locker = self.new_locker(call, (owner, is_own), taken);
         let volume = call.file.volume;
         let entry = match locker.owner {
@@ -120,8 +121,8 @@ impl<L: RecoveryTable> Writers<L> {
         }
     }
 
-    const fn taken_now(&self, call: &Call) -> Taken {
-        Taken { at: self.now, user: Some(call.caller.uid) }
+    fn taken_now(&mut self, call: &Call) -> Taken {
+        Taken { at: self.heads.date_lock(self.now), user: Some(call.caller.uid) }
     }
 
     /// What an owner's locks on a file will be, once a call has been granted.
@@ -152,7 +153,9 @@ impl<L: RecoveryTable> Writers<L> {
         let earlier = self.locks.get(call.file, owner).map(|it| it.family);
         let locker = self.new_locker(call, (owner, is_own), taken);
         let locker = self.begin_family(call.file, locker, earlier);
-        self.recall_opener(locker);
+        if earlier.is_some() {
+            self.store_heads(call.file.volume, locker);
+        }
         let older = self.locks.by_owner.insert((call.file, owner), (locker, slot));
         self.free(older.map(|(_, slot)| slot));
     }
@@ -169,7 +172,11 @@ impl<L: RecoveryTable> Writers<L> {
         if shared.is_some_and(|it| self.lost.left.contains_key(&it.handle)) {
             self.callers.note_at_large(family);
         }
-        Locker { family, ..locker }
+        let locker = Locker { family, ..locker };
+        if earlier.is_none() {
+            self.recall_heads(locker);
+        }
+        locker
     }
 
     /// A lock, if it may be that of a file which is still open.
@@ -183,6 +190,7 @@ impl<L: RecoveryTable> Writers<L> {
         if let Some((locker, slot)) = lock {
             self.callers.release(locker.family);
             self.free(Some(slot));
+            self.clear_heads(locker.taken.at);
         }
     }
 
@@ -352,6 +360,7 @@ impl<L: RecoveryTable> Writers<L> {
         if self.locks.owners.insert(process, owner) == Some(owner) {
             return;
         }
+        self.unshare_lost_locks(process, owner);
         let is_its = |locker: &Locker| locker.process == Some(process) && !locker.is_own;
         let own = self
             .locks
@@ -361,6 +370,7 @@ impl<L: RecoveryTable> Writers<L> {
         for (key, locker) in own.map(|(&key, it)| (key, it.0)).collect::<Vec<_>>() {
             let locker = Locker { is_own: true, ..locker };
             self.callers.unshare(locker.family);
+            self.clear_heads(locker.taken.at);
             let threadless = Locker { thread: None, ..locker };
             let entry = RecoveryEntry::OwnLock(key.0.volume, locker);
             let newer = self.take_any_slot().inspect(|it| self.put_lock(it, &entry, threadless));

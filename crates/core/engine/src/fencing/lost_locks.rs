@@ -29,22 +29,13 @@ pub(super) struct LostLocks {
     /// The volumes whose locks are in doubt, and await a search.
     doubted: BTreeSet<VolumeId>,
     searched: Instant,
-    /// The open files with a lock, held or lost, whose taker or opener has closed a descriptor for them.
-    pub left: BTreeMap<Handle, Left>,
-}
-
-#[derive(Default)]
-pub(super) struct Left {
-    pub slot: Option<Slot>,
-    /// The opener of a `flock`, and when it last closed the file, as an earlier daemon stored them.
-    pub opener: Option<(ProcessId, Instant)>,
+    /// The open files with a lock, held or lost, whose taker has closed a descriptor for them.
+    pub left: BTreeMap<Handle, Option<Slot>>,
 }
 
 impl LostLocks {
-    /// The heads that the next daemon knows from the recovery table.
-    pub fn heads(&self) -> impl Iterator<Item = ProcessId> {
-        let openers = self.left.values().filter_map(|it| Some(it.opener?.0));
-        self.by_file.values().filter_map(|it| it.0.process).chain(openers)
+    pub fn takers(&self) -> impl Iterator<Item = ProcessId> {
+        self.by_file.values().filter_map(|it| it.0.process)
     }
 
     fn on(&self, file: FileId) -> impl Iterator<Item = Locker> {
@@ -72,6 +63,7 @@ impl<L: RecoveryTable> Writers<L> {
             self.fence(Scope::Handle(handle, file.volume), true);
         }
         self.track_lost_lock(file, locker, None);
+        self.lost.search_at = Some(self.now);
         self.free(Some(slot));
     }
 
@@ -83,9 +75,10 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     fn track_lost_lock(&mut self, file: FileId, locker: Locker, slot: Option<Slot>) {
+        self.store_heads(file.volume, locker);
         let slot = slot.or_else(|| self.store_lost_lock(file, locker));
         self.lost.by_file.insert((file, locker.family), (locker, slot));
-        self.lost.search_at = Some(self.now);
+        self.lost.search_at.get_or_insert(self.now);
     }
 
     fn store_lost_lock(&mut self, file: FileId, locker: Locker) -> Option<Slot> {
@@ -106,11 +99,16 @@ impl<L: RecoveryTable> Writers<L> {
         let Some(file) = file.or(open) else { return self.free(Some(slot)) };
         let locker = self.begin_family(file, locker, None);
         self.callers.lose_lock(locker.family, open.is_none(), true);
-        let is_told = |&taker: &_| self.callers.loser(taker).is_none_or(|it| it.is_told);
-        if let Some(taker) = locker.process.filter(is_told) {
-            self.callers.note_leaving(locker.family, taker, true, Instant::default());
-        }
         self.track_lost_lock(file, locker, Some(slot));
+    }
+
+    /// An earlier daemon may have told a taker of its loss without storing when. That was before it `ended`.
+    pub(super) fn date_told_takers(&self, ended: Instant) {
+        for taker in self.lost.takers() {
+            if self.callers.loser(taker).is_none_or(|it| it.is_told) {
+                self.callers.note_head_told(taker, ended);
+            }
+        }
     }
 
     /// Stores the entries that found no slot until recovery had freed some.
@@ -143,8 +141,11 @@ impl<L: RecoveryTable> Writers<L> {
             LockOwner::Flock(_) => !it.is_own && it.owner.is_none() && it.handle == call.handle,
         };
         let (unlocked, mut left): (Vec<_>, Vec<_>) = self.lost.on(file).partition(is_owners);
-        for locker in unlocked.into_iter().chain(self.locks.get(file, lock.owner).filter(is_owners))
-        {
+        for &locker in &unlocked {
+            self.callers.note_leaving(locker.family, process, true, self.now);
+            self.store_heads(file.volume, locker);
+        }
+        if let Some(locker) = self.locks.get(file, lock.owner).filter(is_owners) {
             self.callers.note_leaving(locker.family, process, true, self.now);
         }
         let Some(handle) = call.handle.filter(|_| is_close) else { return };
@@ -152,63 +153,54 @@ impl<L: RecoveryTable> Writers<L> {
         let held = self.locks.through(file, handle).filter(|it| it.0 != lock.owner);
         left.extend(held.map(|it| it.1));
         let is_opener = self.opener(handle) == Some(process);
-        for locker in &left {
+        for &locker in &left {
             if self.callers.note_close(locker.family, process, is_opener, self.now) {
                 self.store_loser(process, file.volume);
             }
+            self.store_heads(file.volume, locker);
         }
-        let has_flock = left.iter().any(|it| !it.is_own && it.owner.is_none());
-        let is_dated = is_opener && has_flock && process.pid != 0 && self.version >= Version::V5;
-        let is_taker = left.iter().any(|it| it.process == Some(process));
-        if self.handles.file(handle).is_some()
-            && (is_dated || (is_taker && !self.lost.left.contains_key(&handle)))
+        if left.iter().any(|it| it.process == Some(process))
+            && self.handles.file(handle).is_some()
+            && !self.lost.left.contains_key(&handle)
         {
-            self.store_left(call, handle, is_dated.then_some((process, self.now)));
+            let slot = self.reserve_for_lock(call.caller.uid);
+            slot.as_ref().inspect(|it| self.put(it, &RecoveryEntry::Left(file.volume, handle)));
+            self.lost.left.insert(handle, slot);
         }
     }
 
-    fn store_left(&mut self, call: &Call, handle: Handle, opener: Option<(ProcessId, Instant)>) {
-        let entry = RecoveryEntry::Left(call.file.volume, handle);
-        let Some(slot) = self.reserve_for_lock(call.caller.uid) else {
-            self.lost.left.entry(handle).or_default();
-            return;
-        };
-        match opener {
-            Some(opener) => self.put_with(&slot, &entry, opener),
-            None => self.put(&slot, &entry),
-        }
-        let older = self.lost.left.entry(handle).or_default().slot.replace(slot);
-        self.free(older);
-    }
-
-    /// Takes an earlier daemon's entry. Of two for one open file, the one with the later close counts.
-    pub(super) fn recover_left(&mut self, handle: Handle, suffix: &[u8], slot: Slot) {
-        let mut other = Left { slot: Some(slot), opener: postcard::from_bytes(suffix).ok() };
-        let left = self.lost.left.entry(handle).or_default();
-        if other.opener >= left.opener {
-            std::mem::swap(left, &mut other);
-        }
-        self.free(other.slot);
-    }
-
-    /// Gives a `flock` that an earlier daemon held its opener as a head, if that had closed the file since.
-    pub(super) fn recall_opener(&self, locker: Locker) {
-        let flock = locker.handle.filter(|_| !locker.is_own && locker.owner.is_none());
-        if let Some((opener, until)) = flock.and_then(|it| self.lost.left.get(&it)?.opener) {
-            self.callers.recall_head(locker.family, opener, until);
+    /// Learns that the lost locks of `owner` were a process's own.
+    pub(super) fn unshare_lost_locks(&self, process: ProcessId, owner: LockOwner) {
+        for (locker, _) in self.lost.by_file.values() {
+            if (locker.process, locker.owner.map(LockOwner::Range)) == (Some(process), Some(owner))
+            {
+                self.callers.unshare(locker.family);
+            }
         }
     }
 
+    pub(super) fn recover_left(&mut self, handle: Handle, slot: Slot) {
+        let twin = self.lost.left.insert(handle, Some(slot));
+        self.free(twin.flatten());
+    }
+
+    /// Notes the last close of an open file. Its lost locks keep entries until a search has fenced their families.
     pub(super) fn close_lost_locks(&mut self, file: FileId, handle: Handle) {
         let left = self.lost.left.remove(&handle);
-        self.free(left.and_then(|it| it.slot));
-        for Locker { family, .. } in self.lost.on(file).collect::<Vec<_>>() {
-            let (locker, slot) = self.lost.by_file.get_mut(&(file, family)).expect("it is listed");
-            if locker.handle.take_if(|it| *it == handle).is_some() {
-                self.callers.note_last_close(family, self.now);
-                let slot = slot.take();
-                self.free(slot);
-            }
+        self.free(left.flatten());
+        let closed: Vec<_> = self.lost.on(file).filter(|it| it.handle == Some(handle)).collect();
+        for locker in closed {
+            let older = self.lost.by_file.remove(&(file, locker.family)).and_then(|it| it.1);
+            self.callers.note_last_close(locker.family, self.now);
+            self.track_lost_lock(file, Locker { handle: None, ..locker }, None);
+            self.free(older);
+        }
+    }
+
+    fn store_lost_heads(&mut self) {
+        let all = self.lost.by_file.iter().map(|(key, it)| (key.0.volume, it.0));
+        for (volume, locker) in all.collect::<Vec<_>>() {
+            self.store_heads(volume, locker);
         }
     }
 
@@ -235,6 +227,8 @@ impl<L: RecoveryTable> Writers<L> {
         lost.is_searching = search.is_some();
         lost.search_at = (search.is_none() && !lost.by_file.is_empty()).then_some(now + SEARCH_GAP);
         self.asks.extend(search.map(Output::Search));
+        // Other shards tell heads of their losses too.
+        self.store_lost_heads();
         now + SEARCH_GAP
     }
 
@@ -248,9 +242,22 @@ impl<L: RecoveryTable> Writers<L> {
         for &(process, volume) in &losers {
             self.store_loser(process, volume);
         }
+        // An inspection makes a loser of a process, but only that process's next call would store its fence.
+        if let Some((&(FileId { volume, .. }, _), _)) = self.lost.by_file.first_key_value() {
+            for &Sighting { process, .. } in sightings {
+                let is_untold = self.callers.loser(process).is_some_and(|it| !it.is_told);
+                if is_untold && !self.is_fenced(process) {
+                    self.store_loser(process, volume);
+                    self.asks.push_back(Output::Watch(process));
+                }
+            }
+        }
         let ended = self.lost.by_file.extract_if(.., |key, _| ended.contains(&key.1));
-        let slots: Vec<_> = ended.filter_map(|it| it.1.1).collect();
-        self.free(slots);
+        for (locker, slot) in ended.map(|it| it.1).collect::<Vec<_>>() {
+            self.free(slot);
+            self.clear_heads(locker.taken.at);
+        }
+        self.store_lost_heads();
         (self.lost.is_searching, self.lost.searched) = (false, self.now);
         self.lost.search_at.get_or_insert(self.now + SEARCH_GAP);
         losers.len() as u64

@@ -15,6 +15,7 @@ mod entry;
 mod evicted;
 mod fences;
 mod handles;
+mod heads;
 mod loans;
 mod locks;
 mod lost_locks;
@@ -43,6 +44,7 @@ use evicted::Evicted;
 pub use fences::RefusedRead;
 use fences::{Fence, Fences, Scope};
 pub(crate) use handles::Handles;
+use heads::StoredHeads;
 use locks::{Locker, Locks};
 use lost_locks::LostLocks;
 pub use mount_end::{end_mount, is_settled};
@@ -68,6 +70,7 @@ pub(crate) struct Writers<L> {
     owed: OwedErrors,
     told_syncs: ToldSyncs,
     lost: LostLocks,
+    heads: StoredHeads,
     now: Instant,
     version: Version,
     /// See [`Past::table_id`](crate::message::Past::table_id).
@@ -90,6 +93,7 @@ impl<L: RecoveryTable> Writers<L> {
             owed: OwedErrors::default(),
             told_syncs: ToldSyncs::default(),
             lost: LostLocks::default(),
+            heads: StoredHeads::default(),
             now: Instant::default(),
             version: Version::OLDEST_RUNNABLE,
             asks: VecDeque::new(),
@@ -137,7 +141,7 @@ impl<L: RecoveryTable> Writers<L> {
         }));
         processes.extend(self.changes.authors());
         processes.extend(self.lockers().flatten());
-        processes.extend(self.lost.heads());
+        processes.extend(self.lost.takers().chain(self.heads.processes()));
         processes.into_iter().collect()
     }
 

@@ -77,7 +77,6 @@ pub fn end_mount(
             | RecoveryEntry::Fence(_, Fence { is_reported: true, .. }) => table.clear(slot),
             RecoveryEntry::Lock(_, locker)
             | RecoveryEntry::OwnLock(_, locker)
-            | RecoveryEntry::LostOwnLock(_, locker)
             | RecoveryEntry::RangeLock(_, locker, _) => {
                 is_needed = is_needed || locker.process.is_some_and(&mut is_alive);
             }
@@ -88,11 +87,14 @@ pub fn end_mount(
                 is_needed = is_needed || is_alive(process);
             }
             // Anybody's `fsync` or `syncfs` must fail for a lost change, even after its writer's exit.
+            // A lost lock's family outlasts its heads too.
             RecoveryEntry::Appended(..)
             | RecoveryEntry::Created(..)
             | RecoveryEntry::Fence(..)
             | RecoveryEntry::Evicted(..)
             | RecoveryEntry::Summary(..)
+            | RecoveryEntry::LostOwnLock(..)
+            | RecoveryEntry::Head(..)
             | RecoveryEntry::Leased(_)
             | RecoveryEntry::LostLeased(_)
             | RecoveryEntry::Guarded(_) => is_needed = true,

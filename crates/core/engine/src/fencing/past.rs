@@ -13,6 +13,7 @@ impl<L: RecoveryTable> Writers<L> {
     pub fn note_start(&mut self, started: Instant, table_id: u64) {
         self.table_id = table_id;
         self.date_summary(started);
+        self.date_told_takers(started);
     }
 
     /// What a volume's primary must know before it replaces this node's session.

@@ -112,7 +112,8 @@ impl<L: RecoveryTable> Writers<L> {
                 RecoveryEntry::OwnLock(volume, locker) => {
                     locks.push((volume, Locker { is_own: true, ..completed(locker, None) }, slot));
                 }
-                RecoveryEntry::Left(_, handle) => this.recover_left(handle, suffix, slot),
+                RecoveryEntry::Left(_, handle) => this.recover_left(handle, slot),
+                RecoveryEntry::Head(_, taken, part) => this.recover_head(taken, part, slot),
                 RecoveryEntry::LostLock(_, locker) => {
                     lost_locks.push((None, completed(locker, None), slot));
                 }
@@ -150,6 +151,8 @@ impl<L: RecoveryTable> Writers<L> {
         for (process, mark, slot) in seen {
             this.recover_seen_refusal(process, mark, slot);
         }
+        let lockers = lost_locks.iter().map(|it| it.1).chain(locks.iter().map(|it| it.1));
+        this.retain_heads(&lockers.map(|it| it.taken.at).collect());
         for (file, locker, slot) in lost_locks {
             this.recover_lost_lock(file, locker, slot);
         }
@@ -161,7 +164,6 @@ impl<L: RecoveryTable> Writers<L> {
             let open = locker.handle.and_then(|it| this.handles.file(it));
             let file = open.unwrap_or_else(|| FileId::root_of(volume));
             let locker = this.begin_family(file, locker, None);
-            this.recall_opener(locker);
             this.lose_lock(file, locker, slot);
         }
         this.store_fences();

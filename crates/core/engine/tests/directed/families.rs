@@ -13,6 +13,8 @@ const READ: Op = Op::Read { offset: 0, len: 100 };
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Kind {
     Fcntl,
+    /// Through the mount, where it may be its open file's.
+    KernelFcntl,
     Flock,
     LockFile,
 }
@@ -33,6 +35,10 @@ fn take(rig: &mut Rig, holder: Open, kind: Kind) {
     let top = Open { file: FileId::ROOT, handle: rig.new_handle(), ..holder };
     let answer = match kind {
         Kind::Fcntl => rig.call(holder, set(LockOwner::Range(1), LockMode::Exclusive)),
+        Kind::KernelFcntl => {
+            let lock = set(LockOwner::Range(1), LockMode::Exclusive);
+            rig.call_as(PageCacheRole::Uncached, holder, lock)
+        }
         Kind::Flock => rig.call(holder, set(LockOwner::Flock(holder.handle), LockMode::Exclusive)),
         Kind::LockFile => rig.call(top, create("dovecot-uidlist.lock")),
     };
@@ -426,10 +432,11 @@ fn an_opener_that_left_a_flock_before_its_loss_keeps_its_children_in_the_family(
 #[test]
 fn an_opener_is_no_head_of_its_childs_own_lock_or_of_a_flock_that_follows_its_close() {
     for fault in [Fault::Cut, Fault::Crash, Fault::LaterCrash] {
-        for kind in [Kind::Fcntl, Kind::Flock] {
+        for kind in [Kind::Fcntl, Kind::KernelFcntl, Kind::Flock] {
             let rig = &mut Rig::new();
             let server = rig.create(D);
             let worker = rig.fork(server);
+            rig.kernel.own_lockers.lock().unwrap().push(worker.pid);
             take(rig, worker, kind);
             let other = rig.fork(server);
             close(rig, server);
@@ -444,34 +451,101 @@ fn an_opener_is_no_head_of_its_childs_own_lock_or_of_a_flock_that_follows_its_cl
     }
 }
 
-/// `TL3j`.
+/// `TL3j`. A child is born with its parent's descriptors, and so it is the child that closes the lock's.
+#[test]
+fn a_sharer_that_left_a_lock_which_it_had_not_opened_keeps_its_children_in_the_family() {
+    for fault in [Fault::Cut, Fault::Crash, Fault::LaterCrash] {
+        for kind in [Kind::Flock, Kind::KernelFcntl] {
+            for (child_closes_first, exits) in [(true, false), (true, true), (false, false)] {
+                println!("{fault:?}, {kind:?}, {child_closes_first}, {exits}");
+                let rig = &mut Rig::new();
+                let taker = rig.create(D);
+                let sharer = rig.fork(taker);
+                rig.run(SECOND / 10);
+                take(rig, taker, kind);
+                let child = rig.fork(sharer);
+                for closer in if child_closes_first { [child, sharer] } else { [sharer, child] } {
+                    close(rig, closer);
+                }
+                rig.run(SECOND / 10);
+                let later = rig.fork(sharer);
+                exits.then(|| rig.exit(sharer));
+                lose_locks(rig, fault);
+                assert!(is_fenced(rig, child), "the child has escaped its family");
+                assert!(exits || (!is_fenced(rig, later) && !is_fenced(rig, sharer)));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_sharer_that_had_exited_under_an_earlier_daemon_takes_its_descriptors_with_it() {
+    let rig = &mut Rig::new();
+    let (taker, sharer) = (rig.create(D), rig.create(D));
+    take(rig, taker, Kind::Flock);
+    let cat = rig.fork(sharer);
+    for Open { pid, .. } in [cat, sharer] {
+        close(rig, Open { pid, ..taker });
+    }
+    rig.exit(sharer);
+    rig.kernel.set_parent(sharer.pid, None);
+    rig.kernel.set_parent(cat.pid, Some(0));
+    lose_locks(rig, Fault::Crash);
+    assert_eq!(rig.call(cat, write("stale")), Err(Errno::EIO));
+}
+
+/// `TL3n`.
 #[test]
 #[should_panic(expected = "the child has escaped its family")]
-fn known_bug_a_sharer_that_left_a_flock_which_it_had_not_opened_keeps_its_children_in_the_family() {
+fn known_bug_a_sharers_child_that_closes_the_file_under_the_next_daemon_stays_a_member() {
     let rig = &mut Rig::new();
     let taker = rig.create(D);
     let sharer = rig.fork(taker);
+    rig.run(SECOND / 10);
     take(rig, taker, Kind::Flock);
     let child = rig.fork(sharer);
     close(rig, sharer);
+    rig.reload(D);
+    close(rig, child);
     lose_locks(rig, Fault::Cut);
     assert!(is_fenced(rig, child), "the child has escaped its family");
 }
 
 /// `TL3m`.
 #[test]
-#[should_panic(expected = "the child has escaped its family")]
-fn known_bug_a_told_takers_children_stay_members_through_a_crash_before_any_search() {
-    let rig = &mut Rig::new();
-    let taker = rig.create(D);
-    take(rig, taker, Kind::Flock);
-    let child = rig.fork(taker);
-    rig.searches = false;
-    lose_locks(rig, Fault::Crash);
-    if is_fenced(rig, taker) {
-        lose_locks(rig, Fault::Crash);
+fn a_takers_children_stay_members_through_a_crash_before_any_search() {
+    for (is_told, closes, exits) in
+        [(true, false, false), (true, true, false), (true, true, true), (false, true, true)]
+    {
+        check(|rig, taker, kind, fault| {
+            take(rig, taker, kind);
+            let child = rig.fork(taker);
+            rig.searches = false;
+            lose_locks(rig, fault);
+            assert!(!is_told || is_fenced(rig, taker));
+            if closes {
+                close(rig, taker);
+                rig.call(taker, Op::Release).unwrap();
+            }
+            exits.then(|| rig.exit(taker));
+            lose_locks(rig, Fault::Crash);
+            assert!(is_fenced(rig, child), "the child has escaped its family");
+            assert!(exits || [rig.fork(taker)].iter().all(|&it| !is_fenced(rig, it)));
+        });
     }
-    assert!(is_fenced(rig, child), "the child has escaped its family");
+}
+
+#[test]
+fn a_member_that_a_search_has_fenced_gets_no_second_error_from_the_next_daemon() {
+    check(|rig, taker, kind, fault| {
+        take(rig, taker, kind);
+        let child = rig.fork(taker);
+        lose_locks(rig, fault);
+        assert!(is_fenced(rig, child));
+        rig.reload(D);
+        rig.run(SECOND);
+        assert!(!is_fenced(rig, child));
+    });
 }
 
 /// `NL2e`.

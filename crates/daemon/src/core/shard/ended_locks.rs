@@ -1,9 +1,11 @@
 //! Watches for the last close of the files whose locks were lost with an earlier mount.
 //!
 //! Until then any new process may have inherited one, and must be [inspected](super::inspector).
+//! The kernel does not show which descriptors are in a socket. So a file also counts as open while its mount
+//! is still in use and any socket holds a descriptor.
 
 use std::time::Duration;
-use std::{io, thread};
+use std::{fs, io, thread};
 
 use emberfs_engine::{HostEvent, SharedLock};
 
@@ -12,7 +14,7 @@ use crate::ended_mounts::{Mounts, pids};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// A search can miss a descriptor that is passing from a parent to its child, so it is repeated.
+/// A search can miss a descriptor that is passing to a child or into a socket, so it is repeated.
 const SEARCHES: usize = 3;
 
 impl Shard {
@@ -28,8 +30,21 @@ impl Shard {
         let watch = move || {
             while !locks.is_empty() {
                 // After a search that has failed, every file counts as open.
-                let is_sure = (0..SEARCHES).all(|_| find_users(&mut locks, &mounts).is_ok());
-                for (lock, _) in locks.extract_if(.., |(_, user)| is_sure && user.is_none()) {
+                let mut is_any_in_flight = false;
+                let is_sure = (0..SEARCHES).all(|_| {
+                    let is_missing = |(lock, user): &(SharedLock, Option<_>)| {
+                        user.is_none() && mounts.may_be_in_use(lock.handle)
+                    };
+                    is_any_in_flight =
+                        is_any_in_flight || (locks.iter().any(is_missing) && is_any_in_a_socket());
+                    find_users(&mut locks, &mounts).is_ok()
+                });
+                let is_closed = |(lock, user): &mut (SharedLock, Option<_>)| {
+                    is_sure
+                        && user.is_none()
+                        && !(is_any_in_flight && mounts.may_be_in_use(lock.handle))
+                };
+                for (lock, _) in locks.extract_if(.., is_closed) {
                     mailboxes.report(id, HostEvent::LastClose(lock.handle));
                 }
                 thread::sleep(LOOK_EVERY);
@@ -37,6 +52,20 @@ impl Shard {
         };
         thread::Builder::new().name("ended-locks".into()).spawn(watch).map(drop)
     }
+}
+
+/// Whether any process has a socket with descriptors that wait to be received.
+fn is_any_in_a_socket() -> bool {
+    let has_some = |pid: u32, fd: fs::DirEntry| {
+        let is_socket = fs::read_link(fd.path()).ok()?.to_str()?.starts_with("socket:");
+        let info = format!("/proc/{pid}/fdinfo/{}", fd.file_name().display());
+        let info = is_socket.then(|| fs::read_to_string(info))?.ok()?;
+        Some(info.lines().find_map(|it| it.strip_prefix("scm_fds:"))?.trim() != "0")
+    };
+    pids().into_iter().flatten().any(|pid| {
+        let mut all = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+        all.any(|fd| has_some(pid, fd) == Some(true))
+    })
 }
 
 /// Gives each lock a process that has its file open, if there is any.
