@@ -43,6 +43,11 @@ The kernel reports no last close after a mount has ended, so the node took a fil
 `/sys/class/bdi` lists a mount until its last reference has gone, and `scm_fds` in a socket's `fdinfo` counts the descriptors that wait in it.
 The file now counts as open while both show something. A forgotten descriptor and an unrelated stuck socket together keep the lock's user's reads slow, but cause no error.
 
+## An orphan that took a lock of its own
+
+Another change shifted the traces, and seed 345 failed. An orphan was tied to its holder only by the mark. It then took a lock, and its own mark replaced that one. The daemon remembered the link, but its successor could not find it.
+A process now keeps its inherited mark in `RLIMIT_RSS` when it gets its own. An entry in the recovery table would have cost a slot for each worker of a service whose master holds a lock.
+
 ## NL2g: a window between two shards
 
 A search noted that a member was fenced, let go of the callers' table, and only then made it a loser. A call in another shard could pass between the two. The loss of a lock and a close had the same window.
@@ -51,5 +56,5 @@ Both steps are now one (`Table::fence_member`). That explains the one failure of
 ## Tests
 
 `directed/families.rs` has a test for TL3m and one for TL3j, and `fencing/tests.rs` one for NL2g. Case TL3k is now a regression test.
-`families_of_every_shape.py` has six more families, which all overwrote the next holder's record before the fix.
+`families_of_every_shape.py` has ten more families, which all overwrote the next holder's record before the fix.
 The simulator's oracle no longer excuses the descendants of a holder that had left.

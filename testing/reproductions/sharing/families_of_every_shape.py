@@ -280,6 +280,15 @@ def orphan_by_a_double_fork(it):
 
 
 @member()
+def orphan_that_has_had_a_lock_of_its_own(it):
+    child = (middle := it.take().fork()).fork()
+    middle.kill()
+    child.must(f"fcntl.flock(own := os.open('{it.data}.own', os.O_CREAT), fcntl.LOCK_EX), os.close(own)")
+    yield
+    return child
+
+
+@member()
 def orphan_below_a_subreaper(it):
     it.head.must("libc.prctl(36, 1, 0, 0, 0)")
     child = (middle := it.take(it.head.fork()).fork()).fork()

@@ -3,11 +3,13 @@
 //! The kernel forgets a process's parent when that exits. So a process that holds a lock gets a *mark*: its own
 //! id, in the soft `RLIMIT_LOCKS`, which Linux does not enforce and copies at each `fork` and `exec`. The mark only
 //! adds orphans to what the parents show. It needs `CAP_SYS_RESOURCE` for another user's process, and `su` resets it.
+//!
+//! A process that gets a mark keeps the one that it had inherited, in the soft `RLIMIT_RSS`, which Linux does not enforce either.
 
 use std::{fs, io};
 
 use emberfs_types::{Instant, ProcessId};
-use rustix::process::{PidfdFlags, pidfd_open};
+use rustix::process::{PidfdFlags, Resource, pidfd_open};
 
 use crate::proc_status::parent_pid;
 use crate::sys;
@@ -36,13 +38,19 @@ pub fn parent(process: ProcessId) -> Option<ProcessId> {
     };
     // If the parent ends between those two steps, the process has another by now.
     let parent = read().or_else(read)?;
-    let inherited = mark_on(process).filter(|&it| it != process && it != parent);
-    let is_orphan = |&mark: &_| mark_on(parent).is_none_or(|it| it != mark && it != parent);
+    let inherited = match mark_on(process, Resource::Locks) {
+        Some(own) if own == process => mark_on(process, Resource::Rss),
+        other => other,
+    };
+    let is_orphan = |&mark: &_| {
+        mark != parent
+            && mark_on(parent, Resource::Locks).is_none_or(|it| it != mark && it != parent)
+    };
     Some(inherited.filter(is_orphan).unwrap_or(parent)).filter(|_| has_its_pid(process))
 }
 
-fn mark_on(process: ProcessId) -> Option<ProcessId> {
-    let [soft, _] = sys::limit_on_locks(crate::pid(process.pid)?, None).ok()?;
+fn mark_on(process: ProcessId, resource: Resource) -> Option<ProcessId> {
+    let [soft, _] = sys::limit(crate::pid(process.pid)?, resource, None).ok()?;
     let (pid, started) = (soft as u32 & ((1 << PID_BITS) - 1), (soft & (MARK - 1)) >> PID_BITS);
     (soft / MARK == 1).then_some(ProcessId { pid, started })
 }
@@ -50,9 +58,15 @@ fn mark_on(process: ProcessId) -> Option<ProcessId> {
 /// Marks a process, unless it has ended.
 pub fn mark(process: ProcessId) -> io::Result<()> {
     let Some(pid) = crate::pid(process.pid).filter(|_| has_its_pid(process)) else { return Ok(()) };
-    let soft = MARK | process.started << PID_BITS | u64::from(process.pid);
-    let set = |[_, hard]: [u64; 2]| sys::limit_on_locks(pid, Some([soft, hard]));
-    match sys::limit_on_locks(pid, None).and_then(set) {
+    let set = |resource, to: ProcessId| {
+        let [_, hard] = sys::limit(pid, resource, None)?;
+        sys::limit(pid, resource, Some([MARK | to.started << PID_BITS | u64::from(to.pid), hard]))
+    };
+    // This fails if the hard limit is lower, and the process then does without.
+    mark_on(process, Resource::Locks)
+        .filter(|&it| it != process)
+        .inspect(|&it| _ = set(Resource::Rss, it));
+    match set(Resource::Locks, process) {
         Err(error) if error.raw_os_error() != Some(libc::ESRCH) => Err(error),
         _ => Ok(()),
     }
@@ -109,6 +123,9 @@ mod tests {
         let feed = shell.stdin.take();
         shell.wait().unwrap();
         assert_ne!(parent(earlier), Some(holder));
+        assert_eq!(parent(later), Some(holder));
+        // It takes locks of its own, under two daemons.
+        mark(later).and_then(|()| mark(later)).unwrap();
         assert_eq!(parent(later), Some(holder));
         drop(feed);
     }

@@ -21,14 +21,17 @@ pub fn close(file: OwnedFd) -> io::Result<()> {
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-/// A process's soft and hard `RLIMIT_LOCKS`, which are then set to `new`. rustix cannot read another's without setting them.
-pub fn limit_on_locks(pid: rustix::process::Pid, new: Option<[u64; 2]>) -> io::Result<[u64; 2]> {
+/// A process's soft and hard limits on a resource, which are then set to `new`. rustix cannot read another's without setting them.
+pub fn limit(
+    pid: rustix::process::Pid,
+    resource: rustix::process::Resource,
+    new: Option<[u64; 2]>,
+) -> io::Result<[u64; 2]> {
     let (mut old, pid) = ([0; 2], pid.as_raw_nonzero().get());
     let new = new.as_ref().map_or(std::ptr::null(), |it| it.as_ptr());
     // SAFETY: each pointer is null, or points to two words that outlive the call.
-    match unsafe {
-        libc::syscall(libc::SYS_prlimit64, pid, libc::RLIMIT_LOCKS, new, old.as_mut_ptr())
-    } {
+    match unsafe { libc::syscall(libc::SYS_prlimit64, pid, resource as u32, new, old.as_mut_ptr()) }
+    {
         0 => Ok(old),
         _ => Err(io::Error::last_os_error()),
     }

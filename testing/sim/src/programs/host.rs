@@ -54,7 +54,8 @@ fn parent(table: &ProcessTable, process: ProcessId) -> Option<ProcessId> {
         return Some(ProcessId::default());
     }
     let parents_mark = task.parent.and_then(|it| table.tasks[&it].mark);
-    let inherited = task.mark.filter(|&it| it != process && Some(it) != task.parent);
+    let inherited = if task.mark == Some(process) { task.earlier_mark } else { task.mark };
+    let inherited = inherited.filter(|&it| Some(it) != task.parent);
     let is_orphan = |&mark: &_| parents_mark.is_none_or(|it| it != mark && Some(it) != task.parent);
     Some(inherited.filter(is_orphan).or(task.parent).unwrap_or_default())
 }

@@ -29,6 +29,8 @@ pub struct Task {
     pub inbox: Vec<Handle>,
     /// Its limit on locks. A child inherits that, and `su` resets it.
     pub mark: Option<ProcessId>,
+    /// The mark that it had before its own.
+    pub earlier_mark: Option<ProcessId>,
     /// It has let go of its descriptors, and the kernel is closing them. It still has its children.
     pub is_exiting: bool,
     /// The daemon has a pidfd for it.
@@ -73,6 +75,7 @@ impl ProcessTable {
             descriptors,
             inbox,
             mark: None,
+            earlier_mark: None,
             is_exiting: false,
             is_watched: false,
         };
@@ -104,8 +107,8 @@ impl ProcessTable {
 
     pub fn mark(&mut self, process: ProcessId) {
         let task = self.tasks.get_mut(&process).filter(|it| it.uid == 0 || !self.marks_only_root);
-        if let Some(task) = task {
-            task.mark = Some(process);
+        if let Some(task) = task.filter(|it| it.mark != Some(process)) {
+            task.earlier_mark = task.mark.replace(process).or(task.earlier_mark);
         }
     }
 
