@@ -31,6 +31,9 @@ After a restart of the whole node nothing can tell, and they get a needless erro
 With that, the simulator's stricter oracle failed seeds 3328 and 3685 of 2,000. In both a sharer had exited before a restart, and its orphan wrote through a descriptor that the sharer had opened.
 The next daemon took the sharer for alive, since its exit had yet to be reported. It now asks.
 
+An independent attack with 18 more shapes found that the next daemon missed such a sharer's orphan altogether, since only the old daemon knew its parent. A closer that has no mark now gets its parent's.
+It also had a grandchild write that was born after every head in its line had closed the file. That is by design: nobody joins then.
+
 Two cases are left. If the sharer exits before its child's close, that child is an orphan without a mark (TL3h). If the daemon restarts between the parent's close and the child's, nothing shows the parent (TL3n).
 We sketched three fixes for TL3n, and built none. An entry for each close lets one server's workers use up its user's locks. Counting any closer's parent as a head would make init one.
 A search at each reload finds the child, but would then have to fence every sharer that closes the file later.
@@ -56,5 +59,5 @@ Both steps are now one (`Table::fence_member`). That explains the one failure of
 ## Tests
 
 `directed/families.rs` has a test for TL3m and one for TL3j, and `fencing/tests.rs` one for NL2g. Case TL3k is now a regression test.
-`families_of_every_shape.py` has ten more families, which all overwrote the next holder's record before the fix.
+`families_of_every_shape.py` has twelve more members, which all overwrote the next holder's record before the fix.
 The simulator's oracle no longer excuses the descendants of a holder that had left.

@@ -41,6 +41,11 @@ impl Host for Kernel {
         }
     }
 
+    fn mark_child(&self, child: ProcessId, parent: ProcessId) {
+        // The parent's own mark would fail too, and that is logged.
+        _ = ancestry::mark_child(child, parent);
+    }
+
     fn start(&self, process: ProcessId) -> Option<Instant> {
         if process.pid == std::process::id() {
             return Some(emberfs_host::now());

@@ -466,6 +466,25 @@ def child_of_a_receiver_that_has_closed(it):
 
 
 @member(SHARED)
+def orphan_of_a_receiver(it):
+    it.take().send_lock(other := it.top.fork()), other.receive_lock()
+    child = other.run("exec")
+    other.kill()
+    yield
+    return child
+
+
+@stranger(SHARED)
+def stranger_beside_a_receiver(it):
+    boss = it.top.fork()
+    it.take(), time.sleep(0.05)
+    sibling, other = boss.fork(), boss.fork()
+    it.head.send_lock(other), other.receive_lock(), other.fork(), other.must("drop()")
+    yield
+    return sibling
+
+
+@member(SHARED)
 def child_of_an_elder_sharer_that_has_closed(it):
     it.head.must(f"(lock := os.open({it.lock!r}, os.O_RDWR))")
     sharer = it.head.fork(True)

@@ -57,16 +57,24 @@ fn mark_on(process: ProcessId, resource: Resource) -> Option<ProcessId> {
 
 /// Marks a process, unless it has ended.
 pub fn mark(process: ProcessId) -> io::Result<()> {
+    if let Some(inherited) = mark_on(process, Resource::Locks).filter(|&it| it != process) {
+        // This fails if the hard limit is lower, and the process then does without.
+        _ = set_mark(process, Resource::Rss, inherited);
+    }
+    set_mark(process, Resource::Locks, process)
+}
+
+/// Gives a process that has no mark the one that it would have inherited, had its parent been marked in time.
+pub fn mark_child(child: ProcessId, parent: ProcessId) -> io::Result<()> {
+    mark_on(child, Resource::Locks)
+        .map_or_else(|| set_mark(child, Resource::Locks, parent), |_| Ok(()))
+}
+
+fn set_mark(process: ProcessId, resource: Resource, mark: ProcessId) -> io::Result<()> {
     let Some(pid) = crate::pid(process.pid).filter(|_| has_its_pid(process)) else { return Ok(()) };
-    let set = |resource, to: ProcessId| {
-        let [_, hard] = sys::limit(pid, resource, None)?;
-        sys::limit(pid, resource, Some([MARK | to.started << PID_BITS | u64::from(to.pid), hard]))
-    };
-    // This fails if the hard limit is lower, and the process then does without.
-    mark_on(process, Resource::Locks)
-        .filter(|&it| it != process)
-        .inspect(|&it| _ = set(Resource::Rss, it));
-    match set(Resource::Locks, process) {
+    let soft = MARK | mark.started << PID_BITS | u64::from(mark.pid);
+    let set = |[_, hard]: [u64; 2]| sys::limit(pid, resource, Some([soft, hard]));
+    match sys::limit(pid, resource, None).and_then(set) {
         Err(error) if error.raw_os_error() != Some(libc::ESRCH) => Err(error),
         _ => Ok(()),
     }

@@ -69,6 +69,12 @@ impl Host for SharedTable {
         self.lock().mark(process);
     }
 
+    fn mark_child(&self, child: ProcessId, parent: ProcessId) {
+        if let Some(task) = self.lock().markable(child) {
+            task.mark.get_or_insert(parent);
+        }
+    }
+
     fn start(&self, process: ProcessId) -> Option<Instant> {
         let born = self.lock().tasks.get(&process).map(earliest_birth);
         born.or_else(|| Unrelated.start(process))

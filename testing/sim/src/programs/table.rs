@@ -105,9 +105,13 @@ impl ProcessTable {
         self.tasks.remove(&process).expect("it is reaped once")
     }
 
+    /// A process, if the node may set its limits.
+    pub fn markable(&mut self, process: ProcessId) -> Option<&mut Task> {
+        self.tasks.get_mut(&process).filter(|it| it.uid == 0 || !self.marks_only_root)
+    }
+
     pub fn mark(&mut self, process: ProcessId) {
-        let task = self.tasks.get_mut(&process).filter(|it| it.uid == 0 || !self.marks_only_root);
-        if let Some(task) = task.filter(|it| it.mark != Some(process)) {
+        if let Some(task) = self.markable(process).filter(|it| it.mark != Some(process)) {
             task.earlier_mark = task.mark.replace(process).or(task.earlier_mark);
         }
     }

@@ -231,6 +231,12 @@ impl Table {
         record.closed.retain(|it| it.0 != id && self.families.by_id.contains_key(&it.0));
         record.closed.push((id, now));
         let is_parent = record.is_named();
+        // The next daemon would not know the parent of an orphan.
+        if self.families.by_id[&id].taker != Some(process)
+            && let Some((parent, _)) = self.processes.lineage(process).nth(1)
+        {
+            host.mark_child(process, parent);
+        }
         let parent = self.processes.lineage(process).nth(1).and_then(|(parent, record)| {
             Some((parent, record.closed.iter().find(|it| it.0 == id)?.1))
         });

@@ -17,6 +17,9 @@ pub trait Host: Send + Sync {
     /// Marks a process, so that its later descendants can be traced to it when their parents have ended.
     fn mark(&self, process: ProcessId);
 
+    /// Gives a process its parent's mark, unless it has some mark already.
+    fn mark_child(&self, _child: ProcessId, _parent: ProcessId) {}
+
     /// The earliest time at which a caller can have started. This is asked only after the recovery table has been full.
     fn start(&self, process: ProcessId) -> Option<Instant>;
 
