@@ -2,7 +2,7 @@
 
 > - **Problem.** A primary that ran for 10 ms in each 100, or was 100 ms away, kept its volumes. Deliveries had a p99 of 1.2 and 7.5 s, and `status` said "healthy".
 > - **Options.** Let the node judge itself, compare it with all of a peer's links, or compare the three copies of each volume.
-> - **Decision** (R19). Each node times the answers to its heartbeats. A copy hands over if both others have found it late for four seconds, and each other prompt.
+> - **Decision** (R19). Each node times the answers to its heartbeats. A copy hands over if both others have found it late in four seconds of five, and each other prompt.
 >   On real nodes the volumes had left after 5.6 to 5.8 s, and no call failed.
 
 ## Who judges
@@ -35,6 +35,7 @@ A straggler keeps its copies. As one of two replicas it slows nothing, and a reb
 - **Heartbeats can miss the starvation.** They are 100 ms apart, and so are the periods of a processor quota, so a peer may always ask while the node runs.
   We first changed the interval to 90 ms. That costs 11% more heartbeats for ever, and four tests depend on the present phase. Now a node that oversleeps twice in a second says so, and only then do its peers beat every 90 ms.
 - **The handover itself assumed a quick primary.** It stopped writers for at most 70 ms, less than the straggler's round trip, and wanted an answer from the last 100 ms. A straggler now drains for up to a second, and needs no fresh answer to begin.
+- **One noisy second started the count again.** We first asked for four seconds in a row. In one of 1,400 simulated runs, with a round trip of 8 ms, that put the handover off beyond 10 s.
 - **A burst of answers may be reordered.** Our filter for extra heartbeats then dropped most of it, and a node that ran a tenth of each second was never found. We first blamed the length of the period.
 
 ## Figures

@@ -34,9 +34,6 @@ const ANSWERS_MIN: u32 = 5;
 /// A period is as bad as the worst answers that make up one part in this many.
 const WORST_SHARE: u32 = 4;
 
-/// A peer is late, or prompt, once so many periods in a row have been.
-const PERIODS: u32 = 4;
-
 /// How long a finding holds. It outlasts a period or two that look better.
 const HOLD: Duration = Duration::from_secs(3);
 
@@ -92,8 +89,8 @@ pub(crate) struct Promptness {
     period: Period,
     /// When the last heartbeat was sent whose answer has been counted.
     sampled: Instant,
-    late_periods: u32,
-    prompt_periods: u32,
+    late: Periods,
+    prompt: Periods,
     late_until: Instant,
     probation: Duration,
     probation_until: Instant,
@@ -110,6 +107,21 @@ struct Period {
     not_prompt: u32,
 }
 
+/// Which of the last five periods have had some quality, one bit for each.
+#[derive(Default)]
+struct Periods(u8);
+
+impl Periods {
+    fn push(&mut self, has_it: bool) {
+        self.0 = (self.0 << 1 | u8::from(has_it)) & 0b1_1111;
+    }
+
+    /// One odd period is overlooked, or a little noise would put a handover off for seconds.
+    const fn mostly(&self) -> bool {
+        self.0.count_ones() >= 4
+    }
+}
+
 impl Promptness {
     /// Takes the answer to a heartbeat that was sent at `asked`. Returns whether to complain.
     pub fn handle_answer(&mut self, now: Instant, asked: Instant, limit: Duration) -> bool {
@@ -118,19 +130,18 @@ impl Promptness {
             return false;
         }
         self.sampled = asked;
-        let has_ended = now - self.period.began >= PERIOD && self.period.answers >= ANSWERS_MIN;
-        if has_ended {
+        let mut must_complain = false;
+        if now - self.period.began >= PERIOD && self.period.answers >= ANSWERS_MIN {
             let ended =
                 std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });
             let is_common = |count| count * WORST_SHARE >= ended.answers;
-            let streak = |periods: u32, goes_on| if goes_on { PERIODS.min(periods + 1) } else { 0 };
-            self.late_periods = streak(self.late_periods, is_common(ended.late));
-            self.prompt_periods = streak(self.prompt_periods, !is_common(ended.not_prompt));
+            self.late.push(is_common(ended.late));
+            self.prompt.push(!is_common(ended.not_prompt));
+            must_complain = is_common(ended.late) && self.late.mostly();
         }
         self.period.answers += 1;
         self.period.late += u32::from(now - asked >= limit);
         self.period.not_prompt += u32::from(now - asked >= limit / 2);
-        let must_complain = has_ended && self.late_periods == PERIODS;
         if must_complain {
             self.late_until = now + HOLD;
         }
@@ -158,7 +169,7 @@ impl Cx<'_> {
     }
 
     fn is_prompt(&self, node: NodeId) -> bool {
-        self.promptness_of(node).is_some_and(|it| it.prompt_periods == PERIODS)
+        self.promptness_of(node).is_some_and(|it| it.prompt.mostly())
     }
 
     fn is_late(&self, node: NodeId) -> bool {

@@ -145,3 +145,15 @@ fn an_unfinalized_cluster_sends_no_complaint() {
     world.run(ms(10_000));
     assert!(!is_straggler(&mut world, A));
 }
+
+#[test]
+fn a_replicas_hiccup_does_not_put_off_a_stragglers_handover() {
+    let mut world = finalized();
+    world.run(ms(5000));
+    world.distances.insert(A, FAR);
+    world.run(ms(2000));
+    world.pause(C);
+    world.run(ms(500));
+    world.resume(C);
+    expect_primary(&mut world, &[B, C], ms(3500));
+}
