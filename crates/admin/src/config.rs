@@ -91,6 +91,9 @@ pub struct Config {
     /// For how many seconds a replica may be unreachable before its copy is rebuilt elsewhere.
     #[serde(default = "default_repair_after_s", deserialize_with = "units::seconds")]
     pub repair_after_s: u64,
+    /// For how many seconds a replica may be unreachable before its seat is lent to a thin copy.
+    #[serde(default = "default_thin_after_s", deserialize_with = "units::seconds")]
+    pub thin_after_s: u64,
     /// The MB a second at which a node sends or receives new copies, and fills each slow disk, even if that
     /// slows mail.
     #[serde(default = "default_rebuild_floor_mb", deserialize_with = "units::mebibytes")]
@@ -290,6 +293,11 @@ const fn default_straggler_ms() -> u32 {
     emberfs_replication::STRAGGLER_LIMIT.as_millis() as u32
 }
 
+/// Long enough for a daemon to restart, or for a network to converge.
+const fn default_thin_after_s() -> u64 {
+    60
+}
+
 const fn default_rebuild_floor_mb() -> u32 {
     32
 }
@@ -348,6 +356,7 @@ impl Config {
             journal_mb: default_journal_mb(),
             cache_mb: default_cache_mb(),
             repair_after_s: default_repair_after_s(),
+            thin_after_s: default_thin_after_s(),
             rebuild_floor_mb: default_rebuild_floor_mb(),
             straggler_ms: default_straggler_ms(),
             dirsync: false,

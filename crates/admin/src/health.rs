@@ -315,6 +315,17 @@ impl Status {
             WaitingFor::Promise(_) => {
                 "Waiting a few seconds for the old primary's lease to expire.".into()
             }
+            WaitingFor::Quorum
+                if let Some(seat) = copy
+                    .thin_seat
+                    .filter(|_| copy.thin && copy.replicas.iter().any(|it| it.live)) =>
+            {
+                format!(
+                    "This node's thin copy has the latest writes, and waits for a full copy to catch up. If both have \
+                 lost their disks, start node {}, which has the old mail.",
+                    seat.owner
+                )
+            }
             WaitingFor::Quorum if !copy.replicas.is_empty() => format!(
                 "No second copy answers. Bring back one of nodes {}, or the network to it.",
                 list(copy.replicas.iter().map(|replica| replica.node))
@@ -374,12 +385,18 @@ impl Status {
                     .into(),
             );
         }
-        if let Some(ThinSeat { owner, .. }) = copy.thin_seat {
-            risks.push(format!(
+        // Only while the volume is served is the owner sure not to have the last of the old mail.
+        let is_served = copy.role == RoleName::Primary && copy.waiting_for.is_none();
+        match copy.thin_seat {
+            Some(ThinSeat { owner, .. }) if is_served => risks.push(format!(
                 "A thin copy has node {owner}'s seat, so old mail has one copy less. Bring that node back, or \
                  move its copies: emberfs node drain {owner} {}",
                 self.mount.display()
-            ));
+            )),
+            Some(ThinSeat { owner, .. }) => {
+                risks.push(format!("A thin copy has node {owner}'s seat. Keep that node's disks."));
+            }
+            None => {}
         }
         if copy.out_of_space {
             risks.push(

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use emberfs_admin::{self as admin, Request};
 use emberfs_replication::{Loss, WaitingFor};
-use emberfs_types::Position;
+use emberfs_types::{Position, ThinSeat};
 
 use crate::volume_of::is_top;
 use crate::{links, list, print, status};
@@ -48,7 +48,7 @@ pub fn run(Arguments { path, all, yes }: &Arguments) -> Result<()> {
     let withholding: Vec<_> =
         copies.iter().filter(|copy| copy.withholds_import).map(|copy| copy.volume).collect();
     let losses = copies.into_iter().filter_map(|copy| match copy.waiting_for {
-        Some(WaitingFor::Loss(loss)) => Some((copy.volume, loss)),
+        Some(WaitingFor::Loss(loss)) => Some((copy.volume, loss, copy.thin_seat)),
         _ => None,
     });
     let losses: Vec<_> = losses.collect();
@@ -62,8 +62,14 @@ pub fn run(Arguments { path, all, yes }: &Arguments) -> Result<()> {
             admin::ask(path, &Request::AcceptImport(volume))?;
         }
     }
-    for (volume, loss) in losses {
+    for (volume, loss, thin_seat) in losses {
         print(&format!("volume {}: {}", node.path_of(volume), describe(&loss)));
+        if let Some(ThinSeat { owner, .. }) = thin_seat.filter(|seat| seat.node == loss.best_node) {
+            print(&format!(
+                "That copy is thin. If the other two are empty, ALL OLDER MAIL IS ONLY ON NODE {owner}, and the \
+                 volume restarts once that node is back. If its disks are gone too, see \"Thin copies\" in the runbook."
+            ));
+        }
         if *yes {
             admin::ask(path, &Request::AcceptLoss(volume, loss.best))?;
         }

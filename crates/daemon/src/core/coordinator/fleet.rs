@@ -142,6 +142,9 @@ impl Coordinator {
         if copies.iter().any(|it| matches!(it.waiting_for, Some(WaitingFor::Promise(_)))) {
             self.map.warm_up();
         }
+        let thin_after = Duration::from_secs(self.about.config.thin_after_s);
+        let may_lend = self.common.version.get() >= Version::V5;
+        self.members.planner.set_thin_after(may_lend.then_some(thin_after));
         for order in self.members.planner.decide(now, &self.members.fleet, &copies) {
             match order {
                 Order::GiveUp(_) if now < self.members.reread_at => {}
