@@ -109,6 +109,18 @@ pub enum Item<E> {
     Names { id: InodeId, row: Versioned, names: Vec<(Name, Option<Entry>)> },
 }
 
+impl<E> Item<E> {
+    /// The inodes that it describes.
+    pub fn inodes(&self) -> Range<InodeId> {
+        match *self {
+            Self::Absent(ref inodes) => inodes.clone(),
+            Self::File { id, .. } | Self::Directory { id, .. } | Self::Names { id, .. } => {
+                id..InodeId(id.0.saturating_add(1))
+            }
+        }
+    }
+}
+
 /// The bytes of one extent.
 #[derive(Serialize, Deserialize)]
 pub struct Run {
@@ -274,9 +286,8 @@ impl Body {
         let mut next = InodeId(0);
         let mut seeded = self.seeded.rows.iter().peekable();
         let items = self.items.iter().all(|item| {
-            let one = |id: InodeId| id..InodeId(id.0.saturating_add(1));
-            let (inodes, sound) = match item {
-                Item::Absent(inodes) => (inodes.clone(), true),
+            let sound = match item {
+                Item::Absent(_) => true,
                 Item::File { id, extents, .. } => {
                     let follow = |reached: u64, run: &Run| {
                         let len = run.bytes.len();
@@ -284,16 +295,17 @@ impl Body {
                         run.offset.checked_add(len as u64).filter(|_| fits)
                     };
                     while seeded.next_if(|(inode, _)| inode == id).is_some() {}
-                    (one(*id), extents.iter().try_fold(0, follow).is_some())
+                    extents.iter().try_fold(0, follow).is_some()
                 }
                 Item::Directory { id, listing, .. } => {
-                    (one(*id), listing.is_ordered(|name| key::entry(volume, *id, name)))
+                    listing.is_ordered(|name| key::entry(volume, *id, name))
                 }
                 Item::Names { id, names, .. } => {
                     let keys = names.iter().map(|(name, _)| key::entry(volume, *id, name));
-                    (one(*id), keys.is_sorted_by(|a, b| a < b))
+                    keys.is_sorted_by(|a, b| a < b)
                 }
             };
+            let inodes = item.inodes();
             let ordered = next <= inodes.start && inodes.start < inodes.end;
             next = inodes.end;
             sound && ordered

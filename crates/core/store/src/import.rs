@@ -17,6 +17,53 @@ use crate::ranges::KeyRanges;
 use crate::stage::Stored;
 use crate::{Batch, Rows, View, changes};
 
+/// Adds items to a copy that has no row of their inodes, as a new copy has not. Returns false, and does
+/// nothing, if it has one. This takes three seeks, where [`item`] takes one or two for each file.
+pub fn add_if_new(
+    view: &impl View,
+    batch: &mut impl Batch,
+    volume: VolumeId,
+    items: &[Item<Stored>],
+) -> Result<bool, Damage> {
+    let Some((first, last)) = items.first().zip(items.last()) else { return Ok(true) };
+    for keys in key::files(volume, &(first.inodes().start..last.inodes().end)) {
+        if view.scan(key::borrow(&keys)).next()?.is_some() {
+            return Ok(false);
+        }
+    }
+    // A medium takes rows fastest in the order of their keys, so each table has its own pass.
+    for item in items {
+        let mut put =
+            |id, name, entry| batch.put(&key::entry(volume, id, name), &key::encode(entry));
+        match item {
+            Item::Directory { id, listing, .. } => {
+                listing.rows.iter().for_each(|(name, entry)| put(*id, name, entry));
+            }
+            Item::Names { id, names, .. } => {
+                let present =
+                    names.iter().filter_map(|(name, entry)| Some((name, entry.as_ref()?)));
+                present.for_each(|(name, entry)| put(*id, name, entry));
+            }
+            Item::Absent(_) | Item::File { .. } => {}
+        }
+    }
+    for item in items {
+        if let Item::File { id, row, .. }
+        | Item::Directory { id, row, .. }
+        | Item::Names { id, row, .. } = item
+        {
+            batch.put(&key::inode(volume, *id), &key::encode(row));
+        }
+    }
+    for item in items {
+        let Item::File { id, extents, .. } = item else { continue };
+        for extent in extents {
+            batch.put(&key::extent(volume, *id, extent.span.end), &extent.row);
+        }
+    }
+    Ok(true)
+}
+
 /// Applies an item, but keeps the copy's rows in the `unchanged` ranges. Returns the ranges in which
 /// the item says what rows there are, those included.
 pub fn item(

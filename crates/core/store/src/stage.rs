@@ -94,7 +94,10 @@ impl StagedRows {
         let mut described = Vec::new();
         match &self.contents {
             StagedContents::Items(items) => {
-                for it in items {
+                // Only the first item may continue an inode of the batch before.
+                let (first, rest) = items.split_at(items.len().min(1));
+                let is_added = !has_lost_rows && import::add_if_new(view, batch, volume, rest)?;
+                for it in if is_added { first } else { items } {
                     described.extend(import::item(
                         view,
                         batch,

@@ -8,6 +8,7 @@
 //! An export for a new thin copy sends only the rows of old extents. A thin copy refuses to export to one
 //! that needs bytes from below its horizon.
 
+mod grouped;
 mod logged;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use emberfs_types::{
     VolumeId, Wanted,
 };
 
+use self::grouped::Grouped;
 use crate::changed::Found;
 use crate::changes::{self, Refined, Writes};
 use crate::chunk::{Body, Item, Page, Progress, Run, Unread};
@@ -338,6 +340,11 @@ impl<S: View> Export<S> {
     fn walk(&self, place: &mut Cursor, budget: &mut Budget) -> Result<Vec<Item<Run>>, Damage> {
         let keys = key::inode(self.volume, place.inode)..key::inode(self.volume, END);
         let mut rows = self.snapshot.scan(key::borrow(&keys));
+        // If every file is to be sent, one scan of all extents saves a seek for each.
+        let sends_all = !self.removals_only
+            && self.known_before(place.inode, place.offset.saturating_add(1)) == Index(0);
+        let all = self.extents_from(place).start..key::extent(self.volume, END, 0);
+        let mut extents = sends_all.then(|| Grouped::new(self.snapshot.scan(key::borrow(&all))));
         let mut items = Vec::new();
         while !budget.is_spent() {
             let found = rows.next()?;
@@ -351,9 +358,12 @@ impl<S: View> Export<S> {
             let changed = row.version > self.known_before(id, u64::MAX) && !self.removals_only;
             budget.spend_on_row(if changed { value.len() } else { 0 });
             if changed {
-                let (item, ends) = match row.inode.kind {
-                    Kind::Directory => self.directory(place, row, budget)?,
-                    _ => self.file(place, row, budget)?,
+                let (item, ends) = match (row.inode.kind, &mut extents) {
+                    (Kind::Directory, _) => self.directory(place, row, budget)?,
+                    (_, Some(all)) => {
+                        self.file_from(all.within(self.extents_from(place)), place, row, budget)?
+                    }
+                    (_, None) => self.file(place, row, budget)?,
                 };
                 items.push(item);
                 if !ends {
@@ -373,9 +383,24 @@ impl<S: View> Export<S> {
         row: Versioned,
         budget: &mut Budget,
     ) -> Result<(Item<Run>, bool), Damage> {
+        let keys = self.extents_from(place);
+        self.file_from(&mut self.snapshot.scan(key::borrow(&keys)), place, row, budget)
+    }
+
+    /// The keys of the extents that the file at the cursor has from there on.
+    fn extents_from(&self, place: &Cursor) -> Range<Key> {
+        Extent::keys(self.volume, place.inode, &(place.offset..u64::MAX))
+    }
+
+    /// As [`Self::file`], given a scan of those keys.
+    fn file_from(
+        &self,
+        rows: &mut impl Rows,
+        place: &mut Cursor,
+        row: Versioned,
+        budget: &mut Budget,
+    ) -> Result<(Item<Run>, bool), Damage> {
         let id = place.inode;
-        let keys = Extent::keys(self.volume, id, &(place.offset..u64::MAX));
-        let mut rows = self.snapshot.scan(key::borrow(&keys));
         let (mut holes, mut extents) = (Vec::new(), Vec::new());
         let ends = loop {
             let Some((key, value)) = rows.next()? else {
