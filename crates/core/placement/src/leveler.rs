@@ -9,7 +9,8 @@
 //!
 //! A handover leaves a volume's clients in another site than its primary, which makes their calls several
 //! times slower. So the volumes that were taken over go first, since their clients have lost their node
-//! anyway (`journal/sites.md`).
+//! anyway (`journal/sites.md`). Before those go the volumes whose thin copy is in this node's site. Here each
+//! of their commits waits for one particular copy elsewhere, and there it would wait for the faster of two.
 //!
 //! Without sites, only *displaced* volumes move: those that a fault, a restart or a cordon has brought to their
 //! primary. One that is where an operator created or moved it stays there (`journal/balance.md`).
@@ -118,7 +119,9 @@ impl Leveler {
     fn observe(&mut self, fleet: &Fleet, copies: &[VolumeStatus]) {
         let is_led = |it: &&VolumeStatus| it.role == RoleName::Primary && it.handing_to.is_none();
         let mut led: Vec<_> = copies.iter().filter(is_led).collect();
-        led.sort_by_key(|copy| (!copy.is_taken_over, copy.promoted));
+        let is_beside_thin =
+            |it: &VolumeStatus| it.thin_seat.is_some_and(|it| it.neighbour == Some(self.node));
+        led.sort_by_key(|copy| (!is_beside_thin(copy), !copy.is_taken_over, copy.promoted));
         let replicas = led.iter().flat_map(|copy| &copy.replicas);
         self.lagging = replicas.filter(|it| !is_sound(it)).map(|it| it.node).collect();
         self.led.extend(led.into_iter().map(|copy| {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_placement::{Fleet, Order, Planner, Step, successor};
+use emberfs_placement::{Fleet, Leveler, Order, Planner, Step, successor};
 use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
 use emberfs_types::{Instant, Member, MemberState, NodeId, Position, ThinSeat, VolumeId};
 
@@ -202,4 +202,21 @@ fn no_seat_is_lent_unless_the_planner_is_told_to() {
     let mut primary = Primary::new(12, true);
     primary.planner.set_thin_after(None);
     assert_eq!(replacement(primary.next_order(2 * GRACE)).0, B);
+}
+
+#[test]
+fn a_node_first_gives_away_the_volumes_whose_thin_copy_is_in_its_own_site() {
+    let fleet = Fleet::new(&Primary::new(12, true).members);
+    let volume = |number, thin: NodeId, neighbour| VolumeStatus {
+        volume: VolumeId(number),
+        role: RoleName::Primary,
+        is_taken_over: number == 1,
+        thin_seat: Some(ThinSeat { node: thin, owner: B, horizon: Position::default(), neighbour }),
+        replicas: vec![ReplicaStatus { thin: true, ..replica(thin) }, replica(C)],
+        ..VolumeStatus::default()
+    };
+    let copies = [volume(1, NodeId(6), Some(C)), volume(2, NodeId(4), Some(A))];
+    let mut leveler = Leveler::new(A, Duration::from_secs(GRACE));
+    leveler.poll(Instant(0), &fleet, &copies);
+    assert_eq!(leveler.spare(Instant(0), C, 0), Some(VolumeId(2)));
 }
