@@ -77,6 +77,22 @@ tests:
             exp_annotations:
               summary: "Volume /v has been short of a copy for half an hour."
               action: "Run `emberfs status` on its primary. Runbook: A dead server."
+  - name: thin copies that stay give one warning for all their volumes
+    interval: 1m
+    input_series:
+      - {series: 'emberfs_volume_thin_seat{instance="a", volume="1"}', values: 1x9 0x5 1x50}
+      - {series: 'emberfs_volume_thin_seat{instance="b", volume="1"}', values: 1x9 0x5 1x50}
+      - {series: 'emberfs_volume_thin_seat{instance="b", volume="2"}', values: 0x15 1x50}
+      - {series: 'emberfs_volume_thin_seat{instance="b", volume="3"}', values: 0x66}
+    alert_rule_test:
+      - {alertname: EmberfsThinCopies, eval_time: 40m}
+      - alertname: EmberfsThinCopies
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "2 of the volumes have had a thin copy in place of a full one for half an hour."
+              action: "Run `emberfs status --cluster` on any server that is up. Runbook: Thin copies."
   - name: a backup is overdue only if no copy knows of a recent one
     interval: 1m
     input_series:

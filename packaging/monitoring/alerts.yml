@@ -60,6 +60,14 @@ groups:
         annotations:
           summary: "Volume {{ $labels.path }} has been short of a copy for half an hour."
           action: "Run `emberfs status` on its primary. Runbook: A dead server."
+      - alert: EmberfsThinCopies
+        # A thin copy keeps the alert above quiet, but old mail still has only two copies.
+        expr: count(max by (volume) (emberfs_volume_thin_seat) == 1)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} of the volumes have had a thin copy in place of a full one for half an hour."
+          action: "Run `emberfs status --cluster` on any server that is up. Runbook: Thin copies."
       - alert: EmberfsMapDown
         expr: max(emberfs_map_up) == 0
         for: 5m

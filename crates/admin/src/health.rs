@@ -385,19 +385,7 @@ impl Status {
                     .into(),
             );
         }
-        // Only while the volume is served is the owner sure not to have the last of the old mail.
-        let is_served = copy.role == RoleName::Primary && copy.waiting_for.is_none();
-        match copy.thin_seat {
-            Some(ThinSeat { owner, .. }) if is_served => risks.push(format!(
-                "A thin copy has node {owner}'s seat, so old mail has one copy less. Bring that node back, or \
-                 move its copies: emberfs node drain {owner} {}",
-                self.mount.display()
-            )),
-            Some(ThinSeat { owner, .. }) => {
-                risks.push(format!("A thin copy has node {owner}'s seat. Keep that node's disks."));
-            }
-            None => {}
-        }
+        risks.extend(thin_seat(copy));
         if copy.out_of_space {
             risks.push(
                 "Fewer than two copies have free space, so writes fail. Delete files, or enlarge the disks."
@@ -443,6 +431,8 @@ impl Status {
                     "Node {node}'s copy cannot reach its slow disk, so old mail has one copy less. Run \
                      `emberfs disk list` there."
                 ));
+            } else if copy.joining == Some(node) && copy.is_lending() {
+                risks.push(format!("Node {node} is being given a thin copy."));
             } else if !replica.is_in_sync() {
                 risks.push(format!(
                     "Node {node} is catching up. Until it has, the volume cannot lose another copy."
@@ -451,6 +441,21 @@ impl Status {
         }
         risks
     }
+}
+
+/// What to do about a thin copy. The primary says that, unless the volume waits.
+fn thin_seat(copy: &VolumeStatus) -> Option<String> {
+    let ThinSeat { owner, .. } = copy.thin_seat?;
+    let advice = match copy.role {
+        _ if copy.waiting_for.is_some() => {
+            "Keep that node's disks, which may have the last of the old mail"
+        }
+        RoleName::Primary => "So old mail has one copy less. Bring that node back",
+        _ => return None,
+    };
+    Some(format!(
+        "A thin copy has node {owner}'s seat. {advice}, and see \"Thin copies\" in the runbook."
+    ))
 }
 
 /// Why some of a volume's files give `EIO`, although it is served.

@@ -139,7 +139,10 @@ impl Status {
     pub fn rebuilds(&self) -> Rebuilds {
         let each = self.engine.replication.volumes.iter().filter_map(|copy| {
             let rebuild = copy.rebuild?;
-            let used = self.engine.space.iter().find(|it| it.0 == copy.volume)?.1.used;
+            let mut used = self.engine.space.iter().find(|it| it.0 == copy.volume)?.1.used;
+            if copy.is_lending() {
+                used.bytes = 0;
+            }
             let (bytes_left, time_left) = (rebuild.bytes_left(used), rebuild.time_left(used));
             Some(Rebuilds { copies: 1, sent_bytes: rebuild.sent_bytes, bytes_left, time_left })
         });

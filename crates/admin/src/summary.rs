@@ -5,7 +5,7 @@ use std::time::Duration;
 
 pub use emberfs_engine::Traffic;
 use emberfs_replication::{RoleName, VolumeStatus};
-use emberfs_types::{AcceptedLoss, NodeId, Timestamp, VolumeId, VolumeSpace};
+use emberfs_types::{AcceptedLoss, NodeId, ThinSeat, Timestamp, VolumeId, VolumeSpace};
 use serde::{Deserialize, Serialize};
 
 use crate::health::{MAP_DOWN, MAP_NOT_LOADED, Problem};
@@ -61,9 +61,9 @@ pub struct Summary {
     pub barred: Option<Vec<NodeId>>,
     /// The nodes that have a replica of a volume that it serves, or are being given one. The map learns that later.
     pub replica_nodes: BTreeSet<NodeId>,
-    /// The volumes that it serves with a thin copy, and the nodes that still own those seats. Version 5.
+    /// The volumes that it serves with a thin copy, and those seats. Version 5.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub owners: Vec<(VolumeId, NodeId)>,
+    pub thin_seats: Vec<(VolumeId, ThinSeat)>,
     /// The new copies that it is filling.
     pub rebuilds: Rebuilds,
     /// For each copy, the time of the last erasure whose contents have left the node's store. A status lacks it.
@@ -116,10 +116,7 @@ impl From<&Status> for Summary {
             replica_nodes: (served.clone())
                 .flat_map(|copy| copy.replicas.iter().map(|it| it.node).chain(copy.joining))
                 .collect(),
-            owners: served
-                .clone()
-                .filter_map(|it| Some((it.volume, it.thin_seat?.owner)))
-                .collect(),
+            thin_seats: served.clone().filter_map(|it| Some((it.volume, it.thin_seat?))).collect(),
             accepted_losses: (served.clone())
                 .flat_map(|copy| copy.accepted_losses.iter().map(|&loss| (copy.volume, loss)))
                 .collect(),

@@ -244,7 +244,7 @@ fn follow_late_copies(cluster: &Cluster, node: NodeId, state: MemberState) -> Re
         // A primary knows of a new copy before the map does, so it is asked first.
         let survey = Survey::take(&cluster.config, &cluster.members()?)?;
         let source = survey.answers().find(|it| it.1.replica_nodes.contains(&node)).map(|it| it.0);
-        let mut owned = survey.answers().flat_map(|it| &it.1.owners).filter(|it| it.1 == node);
+        let mut owned = survey.thin_seats().into_iter().filter(|(_, seat)| seat.owner == node);
         let held = held_by(cluster, node)?;
         let earlier = std::mem::take(&mut unheard);
         if !held.is_empty() {
@@ -342,6 +342,13 @@ impl Rebalance {
         let volumes = cluster.volumes()?;
         let mut members = cluster.members()?;
         let survey = Survey::take(&cluster.config, &members)?;
+        // The map names a thin copy in place of its seat's owner, so any plan would be wrong.
+        let owners: BTreeSet<_> = survey.thin_seats().values().map(|seat| seat.owner).collect();
+        ensure!(
+            owners.is_empty(),
+            "thin copies have the seats of nodes {}. Bring those nodes back, or drain them, first",
+            crate::list(&owners)
+        );
         for member in &mut members {
             // A straggler would only hand its volumes over again.
             member.is_cordoned |= matches!(survey.of(member.node), Some(Ok(it)) if it.straggler);

@@ -150,7 +150,7 @@ fn exposure(volumes: &[Placement], survey: &Survey, lost: &BTreeSet<NodeId>) -> 
     (!exposed.is_empty()).then_some(text)
 }
 
-/// Describes a volume that a stopped node leads, and that no other copy could claim in the map.
+/// Describes a volume that a stopped node leads, and that no other full copy could claim in the map.
 fn lack_of_successor(
     volumes: &[Placement],
     survey: &Survey,
@@ -159,8 +159,11 @@ fn lack_of_successor(
 ) -> Option<String> {
     let reaches_map =
         |&node: &NodeId| matches!(survey.of(node), Some(Ok(it)) if reaches_map(node, it));
+    let seats = survey.thin_seats();
     volumes.iter().filter(|it| stopped.contains(&it.primary)).find_map(|it| {
-        let others = it.copies.iter().filter(|node| !stopped.contains(node));
+        let thin = seats.get(&it.volume).map(|seat| seat.node);
+        let others =
+            it.copies.iter().filter(|&&node| !stopped.contains(&node) && Some(node) != thin);
         (!others.clone().any(reaches_map)).then(|| {
             format!(
                 "Nodes {} cannot take over {}, since they do not reach the map.",
@@ -304,7 +307,11 @@ impl GiveUp {
                 "{exposure}\nWait for them to catch up. If they cannot, see \"A lost site\" in the runbook"
             );
         }
-        let shared = volumes.iter().filter(|it| it.copies.iter().any(|node| lost.contains(node)));
+        let seats = survey.thin_seats();
+        let shared = volumes.iter().filter(|it| {
+            let owner = seats.get(&it.volume).map(|seat| &seat.owner);
+            it.copies.iter().chain(owner).any(|node| lost.contains(node))
+        });
         let holders: BTreeSet<_> = shared.flat_map(|it| &it.copies).collect();
         let is_peer = |it: &&Member| {
             holders.contains(&it.node)

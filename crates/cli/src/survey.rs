@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use emberfs_admin::summary::Summary;
 use emberfs_admin::{Config, load_tls};
 use emberfs_net::Querier;
-use emberfs_types::{ClusterId, Member, MemberState, NodeId, VolumeId, VolumeSpace};
+use emberfs_types::{ClusterId, Member, MemberState, NodeId, ThinSeat, VolumeId, VolumeSpace};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::keys::Issuer;
@@ -105,6 +105,11 @@ impl Survey {
             summary.serves.iter().map(move |&(volume, space)| (volume, (node, space)))
         });
         by_node.flatten().collect()
+    }
+
+    /// The seats that thin copies have, in the volumes whose primaries have answered.
+    pub fn thin_seats(&self) -> BTreeMap<VolumeId, ThinSeat> {
+        self.answers().flat_map(|(_, summary)| summary.thin_seats.iter().copied()).collect()
     }
 }
 

@@ -101,9 +101,8 @@ fn on_nodes(target: &Target, time: Timestamp) -> Result<Vec<String>> {
     };
     let mut survey = ask(&copies)?;
     // The owner of a thin seat keeps its copy, although the map does not name it.
-    let seat = survey.answers().flat_map(|(_, it)| &it.owners).find(|it| it.0 == volume).copied();
-    if let Some((_, owner)) = seat {
-        copies.push(owner);
+    if let Some(seat) = survey.thin_seats().get(&volume) {
+        copies.push(seat.owner);
         survey = ask(&copies)?;
     }
     let remains = copies.iter().filter_map(|&node| match survey.of(node) {
