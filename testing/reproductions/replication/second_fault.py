@@ -2,7 +2,8 @@
 """A second server fails, once thin copies have taken the seats of the first that failed.
 
 VARIANT `site`: nine nodes lose a site, and then a server. `reboot`: of five nodes one dies, and a primary reboots.
-`last`: only a primary and a thin copy confirm some writes. That primary dies, and the other full copy returns.
+`last`: only a primary and a thin copy confirm some writes, also into the ballast. That primary dies, and the other
+full copy returns.
 Right: every volume goes on confirming writes without an operator, and all that was confirmed can be read.
 The ballast has not been copied, and the first nodes get their seats back when they return.
 The control has no first fault.
@@ -35,6 +36,16 @@ class Mail:
         is_confirmed = run(f"dd if=message of={self.top}/{name} conv=fsync")[0] == 0
         self.confirmed.update({name: data} if is_confirmed else {})
         return is_confirmed
+
+    def edit(self, name: str) -> None:
+        """Overwrites parts of a file's blocks, and appends to it."""
+        data = bytearray(self.confirmed[name])
+        with open(f"{self.top}/{name}", "r+b", buffering=0) as file:
+            for offset in [*range(50, len(data), 1_000_003), len(data)]:
+                data[offset : offset + 100] = part = os.urandom(100)
+                os.pwrite(file.fileno(), part, offset)
+            os.fsync(file.fileno())
+        self.confirmed[name] = bytes(data)
 
     def stopped_volumes(self) -> list[str]:
         deadline = time.monotonic() + 40
@@ -80,6 +91,7 @@ def case() -> tuple[bool, str]:
     if rig.VARIANT == "last" and not rig.CONTROL:
         fleet.cut(1)
         rig.need(not [it for _ in range(20) for it in mail.stopped_volumes()], "the thin copy confirms nothing")
+        mail.edit("v0/ballast")
     fleet.kill(2)
     fleet.heal()
     if rig.VARIANT == "reboot":
