@@ -14,7 +14,7 @@ use emberfs_map::Map;
 use emberfs_map::Swap;
 use emberfs_placement::{Fleet, Step, Target};
 use emberfs_types::{
-    AdminOp, Answer, FileId, Junction, JunctionStage, NodeId, Placement, Reply, VolumeId,
+    AdminOp, Answer, FileId, Junction, JunctionStage, NodeId, Placement, Reply, ThinSeat, VolumeId,
 };
 use emberfs_types::{Member, MemberState};
 
@@ -192,6 +192,7 @@ impl Cluster {
     /// interrupted at any point, and run again.
     pub fn carry_out(&self, targets: Vec<(Placement, Target)>, is_dry_run: bool) -> Result<()> {
         let total = targets.len();
+        self.expect_full_successors(&targets)?;
         if is_dry_run {
             for (from, to) in &targets {
                 let copies = to.copies.iter().filter(|node| !from.copies.contains(node)).count();
@@ -243,6 +244,21 @@ impl Cluster {
             total - arrived,
             list(down)
         );
+        Ok(())
+    }
+
+    /// Fails if a target's primary has only a thin copy, or has lent its seat to one.
+    fn expect_full_successors(&self, targets: &[(Placement, Target)]) -> Result<()> {
+        let mut primaries = self.members()?;
+        primaries.retain(|member| targets.iter().any(|(from, _)| from.primary == member.node));
+        let seats = Survey::take(&self.config, &primaries)?.thin_seats();
+        for (Placement { volume, path, .. }, target) in targets {
+            let Some(&ThinSeat { node, owner, .. }) = seats.get(volume) else { continue };
+            ensure!(
+                ![node, owner].contains(&target.copies[0]),
+                "cannot move {path} there, while a thin copy on node {node} has node {owner}'s seat"
+            );
+        }
         Ok(())
     }
 

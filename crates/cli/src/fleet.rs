@@ -156,6 +156,10 @@ fn list(cluster: &Cluster, json: bool) -> Result<()> {
             rows.entry(node).and_modify(|row| row.holds += 1);
         }
     }
+    // The map does not name the owner of a thin seat, whose copy must be kept all the same.
+    for seat in survey.thin_seats().values() {
+        rows.entry(seat.owner).and_modify(|row| row.holds += 1);
+    }
     let has_sites = rows.values().any(|row| row.member.site.is_some());
     let column = |site: &str| if has_sites { format!("{site:<10}  ") } else { String::new() };
     let mut text = format!(
@@ -252,7 +256,8 @@ fn follow_late_copies(cluster: &Cluster, node: NodeId, state: MemberState) -> Re
         } else if let Some((volume, _)) = owned.next() {
             if reported.replace(node) != Some(node) {
                 print(&format!(
-                    "Waiting for full copies to replace the thin ones in node {node}'s seats, as in volume {volume}."
+                    "Waiting for full copies to replace the thin ones in node {node}'s seats, as in volume {volume}. \
+                     With sites, that takes another node in the same site."
                 ));
             }
             thread::sleep(SURVEY_EVERY);

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """An operator works on a volume while a thin copy has a dead node's seat.
 
-Right: `status` and `erase --status` name the dead node, a backup is whole, `fsck` agrees,
-and `node drain` ends only once no copy is thin.
+Right: `status`, `node list` and `erase --status` name the dead node, a backup is whole, `fsck` agrees,
+a move to the thin copy and `rebalance` are refused, and `node drain` ends only once no copy is thin.
 """
 
+import json
 import os
 
 import rig
@@ -23,7 +24,11 @@ def case() -> tuple[bool, str]:
 
     must(f"emberfs backup init {repo} && emberfs backup run {repo} m1/v")
     must(f"emberfs backup restore /v --into out {repo} && emberfs erase --yes --skip-backup m1/v/erased")
+    (thin,) = set(fleet.locate(1, "v")["replicas"]) - {2}
     checks = {
+        "list": json.loads(must("emberfs node list --json m1"))[2]["holds"] > 0,
+        "move": "thin copy" in run(f"emberfs volume move m1/v --to {thin}")[1],
+        "rebalance": "thin copies" in run("emberfs rebalance m1")[1],
         "status": "node 3's seat" in run("emberfs status m1")[1],
         "backup": rig.contents("out/kept") == old,
         "erase": "node 3 may hold it" in run("emberfs erase --status --skip-backup m1/v/erased")[1],
