@@ -220,3 +220,41 @@ fn a_node_first_gives_away_the_volumes_whose_thin_copy_is_in_its_own_site() {
     leveler.poll(Instant(0), &fleet, &copies);
     assert_eq!(leveler.spare(Instant(0), C, 0), Some(VolumeId(2)));
 }
+
+#[test]
+fn only_a_failed_return_delays_an_owners_next() {
+    let mut primary = Primary::new(12, true);
+    let Some((_, Order::Lend { joining: failed, .. })) = primary.next_order(GRACE) else {
+        panic!()
+    };
+    let Some((_, Order::Lend { joining, .. })) = primary.next_order(1) else { panic!() };
+    // The node that has failed to take a thin copy turns out to own the seat.
+    primary.copy.replicas[0] = ReplicaStatus { thin: true, ..replica(joining) };
+    let horizon = Position::default();
+    primary.copy.thin_seat =
+        Some(ThinSeat { node: joining, owner: failed, horizon, neighbour: None });
+    assert_eq!(replacement(primary.next_order(1)), (joining, failed));
+    assert_eq!(primary.next_order(25), None);
+    assert_eq!(replacement(primary.next_order(10)), (joining, failed));
+}
+
+#[test]
+fn a_primary_makes_a_few_thin_copies_at_a_time_and_rebuilds_none_that_wait() {
+    let Primary { mut planner, members, mut copy, .. } = Primary::new(12, false);
+    copy.replicas[0].live = false;
+    let mut copies: Vec<_> =
+        (0..10).map(|number| VolumeStatus { volume: VolumeId(number), ..copy.clone() }).collect();
+    let mut decide = |seconds, copies: &[VolumeStatus]| {
+        planner.decide(Instant(0) + Duration::from_secs(seconds), &Fleet::new(&members), copies)
+    };
+    assert_eq!(decide(0, &copies), []);
+    let orders = decide(THIN_AFTER, &copies);
+    assert_eq!(orders.len(), 4);
+    for (copy, order) in copies.iter_mut().zip(orders) {
+        let Order::Lend { joining, .. } = order else { panic!("{order:?}") };
+        copy.joining = Some(joining);
+        copy.replicas.push(ReplicaStatus { thin: true, trusted: false, ..replica(joining) });
+    }
+    assert_eq!(decide(2 * GRACE, &copies), []);
+    assert!(matches!(decide(2 * GRACE, &copies[1..])[..], [Order::Lend { .. }]));
+}

@@ -34,6 +34,9 @@ const WAIT_SHARE: u32 = 10;
 /// How many copies one primary rebuilds at once. Each takes a snapshot and a few megabytes.
 const REBUILDS_MAX: usize = 32;
 
+/// How many thin copies it makes at once. They share one rate, so each is seated sooner if the rest wait.
+const LOANS_MAX: usize = 4;
+
 /// Something for the node to do. It is asked again for as long as it is needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Order {
@@ -73,6 +76,8 @@ pub struct Planner {
     bare: BTreeMap<(VolumeId, NodeId), Instant>,
     /// The nodes on which a new copy failed, and until when no other is placed there.
     avoided: BTreeMap<NodeId, Instant>,
+    /// Those among them that failed to take their own seat back. Any other failure does not delay that.
+    failed_owners: BTreeSet<NodeId>,
     building: BTreeMap<VolumeId, Rebuild>,
     /// From when until when each of these volumes waits to hear of its unfinished copy again.
     awaiting: BTreeMap<VolumeId, Range<Instant>>,
@@ -82,7 +87,8 @@ pub struct Planner {
 impl Planner {
     /// A replica that has been unreachable, or has had a sick disk, for `grace` is replaced.
     pub fn new(node: NodeId, grace: Duration) -> Self {
-        let (failing, sick, bare, avoided, building, awaiting, probes) = Default::default();
+        let (failing, sick, bare, avoided, failed_owners, building, awaiting, probes) =
+            Default::default();
         Self {
             node,
             grace,
@@ -91,6 +97,7 @@ impl Planner {
             sick,
             bare,
             avoided,
+            failed_owners,
             building,
             awaiting,
             probes,
@@ -132,8 +139,14 @@ impl Planner {
         }
         // A volume without a quorum cannot finish a replacement, and must not hold up the others.
         staying.retain(|copy| copy.waiting_for.is_none());
+        let mut loans = led.iter().filter(|it| it.is_lending() && it.waiting_for.is_none()).count();
         staying.retain(|copy| {
+            // A volume whose loan must wait for its turn begins no rebuild meanwhile.
+            if loans >= LOANS_MAX && self.awaits_loan(now, fleet, copy) {
+                return false;
+            }
             let order = self.change_thin_seat(now, fleet, copy);
+            loans += usize::from(matches!(order, Some(Order::Lend { .. })));
             orders.extend(order);
             order.is_none() && !self.awaiting.contains_key(&copy.volume)
         });
@@ -190,6 +203,7 @@ impl Planner {
         });
         self.bare = bare.map(|it| (it, self.bare.get(&it).copied().unwrap_or(now))).collect();
         self.avoided.retain(|_, until| now < *until);
+        self.failed_owners.retain(|node| self.avoided.contains_key(node));
         self.awaiting.retain(|_, wait| now < wait.end);
 
         let ordered = std::mem::take(&mut self.building);
@@ -205,6 +219,8 @@ impl Planner {
                 self.building.insert(copy.volume, rebuild);
             } else if copy.replicas.iter().all(|it| it.node != rebuild.joining) {
                 self.avoided.insert(rebuild.joining, now + AVOID_TIME);
+                let owner = copy.thin_seat.map(|seat| seat.owner);
+                self.failed_owners.extend(owner.filter(|&it| it == rebuild.joining));
                 let wait = self.grace.min((now - rebuild.began) / WAIT_SHARE);
                 self.awaiting
                     .extend((wait > RESUME_GRACE).then_some((copy.volume, now..now + wait)));

@@ -42,6 +42,11 @@ impl Planner {
         Some(order)
     }
 
+    /// Whether a volume's next change is the loan of a seat.
+    pub(super) fn awaits_loan(&self, now: Instant, fleet: &Fleet, copy: &VolumeStatus) -> bool {
+        self.due_return(fleet, copy).is_none() && self.due_loan(now, fleet, copy).is_some()
+    }
+
     /// Whether the copy that is being made on `joining` keeps an owner waiting, or keeps an absent replica's
     /// seat from being lent.
     pub(super) fn is_in_the_way(
@@ -62,7 +67,8 @@ impl Planner {
     /// cannot lose the thin copy's site until then.
     fn due_return(&self, fleet: &Fleet, copy: &VolumeStatus) -> Option<(NodeId, NodeId)> {
         let seat = copy.thin_seat.filter(|_| copy.is_owner_back)?;
-        let is_welcome = !is_unwanted(fleet, seat.owner) && !self.avoided.contains_key(&seat.owner);
+        let is_welcome =
+            !is_unwanted(fleet, seat.owner) && !self.failed_owners.contains(&seat.owner);
         is_welcome.then_some((seat.node, seat.owner))
     }
 
