@@ -203,12 +203,17 @@ pub fn borrow(keys: &Range<Key>) -> Range<&[u8]> {
     &keys.start..&keys.end
 }
 
+#[inline]
 fn join(parts: &[&[u8]]) -> Key {
-    let mut key = Key::new();
+    let (mut buffer, mut len) = ([0; 32], 0);
     for part in parts {
-        key.extend_from_slice(part);
+        let Some(place) = buffer.get_mut(len..len + part.len()) else {
+            return parts.concat().into();
+        };
+        place.copy_from_slice(part);
+        len += part.len();
     }
-    key
+    Key::from_buf_and_len(buffer, len)
 }
 
 pub fn volume_of(key: &[u8]) -> Result<VolumeId, Damage> {
