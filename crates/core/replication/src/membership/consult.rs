@@ -4,6 +4,7 @@
 //! copy, a primary with unrepairable damage *consults* it: it has that node follow as a learner, which
 //! keeps its sound version as it catches up, and then asks it for patches like any replica. The node
 //! never counts toward a quorum, and gives way to any handover or replacement.
+//! Only a thin copy that is being filled in gives way to it, since that may wait for the same repair.
 
 use std::time::Duration;
 
@@ -56,14 +57,34 @@ impl Leading {
 }
 
 impl VolumeCopy {
+    /// Asks a consultant as soon as it is ready. It could be gone again before the repair's next round.
+    pub fn greet_consultant(&mut self, cx: &Cx<'_>) {
+        let Some(leading) = self.term.leading_mut() else { return };
+        if leading.ready_consultant(cx).is_some()
+            && let Some(change) = &mut leading.replacement
+            && !std::mem::replace(&mut change.is_greeted, true)
+        {
+            self.repairs.retry_now();
+        }
+    }
+
     /// Begins to consult a former member, if that may help and nothing else is under way.
     pub fn consult(&mut self, cx: &mut Cx<'_>, node: NodeId) {
         let Some(leading) = self.term.leading_mut() else { return };
         if self.repairs.unrepairable().is_none()
-            || leading.busy_with().is_some()
             || leading.consulted.get(&node).is_some_and(|&at| cx.now - at < CONSULT_EVERY)
             || !can_catch_up(cx, node)
         {
+            return;
+        }
+        let is_filling_in = |it: &Replacement| {
+            let has_refused = !self.repairs.may_need(it.incoming);
+            it.thin.is_none() && !it.is_move && leading.is_thin(it.incoming) && has_refused
+        };
+        if leading.replacement.as_ref().is_some_and(is_filling_in) {
+            leading.drop_learner();
+        }
+        if leading.busy_with().is_some() {
             return;
         }
         leading.consulted.insert(node, cx.now);

@@ -357,6 +357,58 @@ fn a_former_thin_copy_supplies_its_last_sound_version_even_if_it_is_given_a_full
     }
 }
 
+/// D and then E have been thin, and B has its seat back. Only E, which is down, has a block's sound version.
+fn with_last_sound_version_on_a_former_thin_copy() -> World {
+    let mut world = with_thin_copy();
+    world.crash(D);
+    lend(&mut world, D, E);
+    world.run(ms(4000));
+    let file = InodeId(status(&world, E).durable.0);
+    world.crash(E);
+    for node in [A, C] {
+        world.damage(node, V, file);
+    }
+    world.start(B);
+    world.run(ms(1000));
+    replace(&mut world, E, B);
+    world.run(ms(10_000));
+    world
+}
+
+fn is_primary_mended(world: &mut World) -> bool {
+    world.primary(V).is_some_and(|node| status(world, node).damaged_files == 0)
+}
+
+#[test]
+fn a_former_member_is_asked_for_a_block_as_soon_as_it_has_caught_up() {
+    for phase in 0..4 {
+        let mut world = with_last_sound_version_on_a_former_thin_copy();
+        world.run(ms(1000 * phase));
+        world.start(E);
+        let follows = |world: &mut World| world.status(E, V).is_some_and(|it| it.trusted);
+        world.run_until(ms(20_000), follows).unwrap();
+        world.run_until(ms(500), is_primary_mended).expect("a patch in time");
+    }
+}
+
+#[test]
+fn a_former_thin_copy_that_cannot_be_filled_in_makes_way_for_one_that_can_repair_the_volume() {
+    let mut world = with_last_sound_version_on_a_former_thin_copy();
+    let primary = world.primary(V).unwrap();
+    world.start(D);
+    let successor = if primary == A { C } else { A };
+    world.act(primary, |core, now| core.hand_over(now, V, successor)).unwrap().unwrap();
+    expect_primary(&mut world, &[successor], ms(5000));
+    world.act(successor, |core, now| core.replace_copy(now, V, primary, D)).unwrap().unwrap();
+    world.run_until(ms(20_000), |world| status(world, successor).replicas[2].trusted).unwrap();
+    world.node(D).disk.store.has_last_version = true;
+    world.run(ms(20_000));
+    assert!(status(&world, D).withholds_import);
+    assert_eq!(status(&world, successor).joining, Some(D));
+    world.start(E);
+    world.run_until(ms(20_000), is_primary_mended).unwrap();
+}
+
 #[test]
 fn two_emptied_copies_import_from_the_owner_and_then_from_the_thin_copy() {
     let mut world = with_thin_copy();
