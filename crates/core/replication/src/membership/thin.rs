@@ -47,14 +47,16 @@ impl Horizon {
 
 impl Leading {
     /// How far a commit may go. A thin copy and its neighbour do not commit alone while a member
-    /// elsewhere keeps up, since they could be lost together.
+    /// elsewhere keeps up and is prompt, since they could be lost together.
     pub fn flushed_elsewhere(&self, cx: &Cx<'_>, membership: &Membership, own: Index) -> Index {
         let limit = |seat: &ThinSeat| {
             let neighbour = seat.neighbour?;
             let elsewhere =
                 membership.copies.iter().filter(|it| ![seat.node, neighbour].contains(it));
             let flushed = |&node: &NodeId| match self.peer(node) {
-                Some(peer) => peer.is_in_sync(cx).then_some(peer.flushed),
+                Some(peer) => {
+                    (peer.is_in_sync(cx) && !self.straggles(cx, peer)).then_some(peer.flushed)
+                }
                 None => (!cx.health().is_sick()).then_some(own),
             };
             elsewhere.filter_map(flushed).max()

@@ -456,6 +456,18 @@ fn a_thin_copy_and_its_neighbour_confirm_alone_only_while_the_third_is_out_of_sy
 }
 
 #[test]
+fn a_straggler_in_the_other_site_hands_over_and_then_delays_no_commit() {
+    let mut world = running();
+    world.crash(B);
+    world.act(A, |core, now| core.lend_seat(now, V, B, D, Some(C))).unwrap().unwrap();
+    await_seat(&mut world, B, D);
+    world.distances.insert(A, ms(50));
+    expect_primary(&mut world, &[C], ms(10_000));
+    world.run(ms(1000));
+    assert!(longest_stall(&mut world, ms(20_000)) < ms(15));
+}
+
+#[test]
 fn a_copy_that_learns_its_membership_from_the_map_learns_the_thin_seat_too() {
     let mut world = running();
     world.crash(C);
