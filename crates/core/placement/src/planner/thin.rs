@@ -8,7 +8,7 @@ use std::time::Duration;
 use emberfs_replication::{ReplicaStatus, VolumeStatus};
 use emberfs_types::{Instant, NodeId};
 
-use super::{Order, Planner, RESUME_GRACE, Rebuild, is_sound, is_unwanted};
+use super::{Order, Planner, Rebuild, is_sound, is_unwanted};
 use crate::{Fleet, Step};
 
 impl Planner {
@@ -80,12 +80,6 @@ impl Planner {
         copy: &VolumeStatus,
     ) -> Option<(NodeId, NodeId)> {
         let after = self.thin_after?;
-        // An unfinished copy is taken for a thin one if those come first.
-        let after = if copy.unfinished.is_some() && after < self.grace {
-            after.min(RESUME_GRACE)
-        } else {
-            after
-        };
         let has_failed = |node| self.failing.get(&node).is_some_and(|&since| now - since >= after);
         let leaving = match copy.thin_seat {
             Some(seat) => Some(seat.node).filter(|&it| has_failed(it) || is_unwanted(fleet, it)),
@@ -101,8 +95,7 @@ impl Planner {
             let is_fit = ![leaving, owner].contains(&node)
                 && self.may_take_a_copy(node)
                 && (up.contains(&node) || !fleet.share_site(node, owner));
-            let is_beside = fleet.share_site(node, self.node);
-            is_fit.then(|| 2 * usize::from(is_beside) + usize::from(copy.unfinished != Some(node)))
+            is_fit.then(|| usize::from(fleet.share_site(node, self.node)))
         };
         Some((leaving, fleet.choose(copy.volume, &[self.node, staying.node], cost)?))
     }

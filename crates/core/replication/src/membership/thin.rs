@@ -217,6 +217,7 @@ impl VolumeCopy {
                 return Err(Refusal::Busy(node));
             }
             leading.peers.iter_mut().for_each(|peer| peer.probe_now(cx.now));
+            tracing::info!(volume = self.volume.0, %node, "membership: filling in a thin copy");
             self.issue_membership(self.members.current().copies.clone(), None, Vec::new());
         }
         Ok(())

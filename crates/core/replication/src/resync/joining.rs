@@ -4,6 +4,9 @@
 //! So the new copy keeps what it has for a while, and tells all the members. The next primary's planner
 //! then carries on with it. A primary that has three sound copies, and does not, tells it to give up.
 //!
+//! A thin copy tells nobody, and starts afresh. It is quickly made, and a planner would take its report for
+//! that of a rebuild whose grace has already passed.
+//!
 //! Each copy writes packs of its own, so those that have arrived help only with the same source. The new
 //! copy therefore stays with that source, whoever leads, and waits for it if it is away.
 
@@ -107,8 +110,11 @@ impl VolumeCopy {
         if self.imports.joining.is_none() {
             return Instant::NEVER;
         }
-        let is_over =
-            self.is_member(cx) || self.members.current().is_removed() || self.has_diverged();
+        let is_over = self.is_member(cx)
+            || self.members.current().is_removed()
+            || self.has_diverged()
+            || self.is_thin()
+            || self.allowed_horizon() > Some(Index(0));
         let has_left = self.has_left(cx);
         self.imports.joining.take_if(|it| is_over || cx.now - it.last_chunk >= KEPT_FOR);
         let Some(joining) = &mut self.imports.joining else { return Instant::NEVER };

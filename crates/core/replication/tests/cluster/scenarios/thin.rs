@@ -73,6 +73,30 @@ fn writes_go_on_while_each_of_the_other_copies_reboots_in_turn() {
 }
 
 #[test]
+fn an_abandoned_thin_copy_is_not_taken_for_an_unfinished_rebuild() {
+    let mut world = running();
+    world.crash(B);
+    world.node(A).disk.store.padding = 1 << 20;
+    world.node(D).job_time = ms(100);
+    ask_to_lend(&mut world, B, D).unwrap();
+    let has_begun = |world: &mut World| world.status(D, V).is_some_and(|it| it.incomplete);
+    world.run_until(ms(10_000), has_begun).unwrap();
+    world.act(A, |core, _| core.cancel_replacement(V, D));
+    for restarts in [false, true] {
+        if restarts {
+            world.crash(D);
+            world.start(D);
+        }
+        let is_reported = |world: &mut World| status(world, A).unfinished.is_some();
+        assert_eq!(world.run_until(ms(6000), is_reported), None);
+    }
+    assert_eq!(world.map[&V].copies, FOUNDERS);
+    world.node(D).job_time = ms(1);
+    lend(&mut world, B, D);
+    expect_identical_copies(&mut world);
+}
+
+#[test]
 fn a_seat_is_lent_without_a_pause() {
     let mut world = running();
     world.crash(B);
