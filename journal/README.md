@@ -602,6 +602,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [TT3 and TT5. `volume create` chose a dead node, and `ok-to-stop` a primary that could not hand over](bugs/tt3-dead-node-at-a-live-address.md)
 - [J18. One passing setback delayed a scheduled backup by a minute](bugs/j18-first-setback-costs-a-minute.md)
 - [W27. `lease-term` was said to fail in a takeover](bugs/w27-lease-term-in-a-takeover.md)
+- [W26c. Two of the simulator's faults struck nothing](bugs/w26c-faults-that-struck-nothing.md)
 - [RT6. After a cancelled rebuild, `disk drain` and `disk replace` did not end](bugs/rt6-cancelled-rebuild-blocks-a-drain.md)
 - [BC1. In an upgrade from 0.3 on virtual machines, processes without a lock got `EIO`](bugs/bc1-guests-refuse-bystanders.md)
 - [BC2. A daemon that had started from its cache said that it was healthy](bugs/bc2-healthy-before-the-listing.md)
