@@ -35,7 +35,7 @@ T votes and acknowledges like any member, so the rules for logs, elections and l
 8. **A thin copy never serves.** If its log is the longest it wins, ships its records and hands over. Every quorum has a full copy.
 9. **Nothing is erased while a member is thin.** The change log is kept from the horizon, within its usual bound, so the owner returns by catching up. Beyond that bound the export walks the index, and still sends only what has changed.
 10. **The owner gets its seat back at once**, as soon as it has caught up. It may do so in the epoch in which it left, and so may T, since acknowledgements from an earlier stay carry lower round numbers.
-11. **A site does not confirm alone.** The seat names the full copy that shares T's site. Those two commit without the third only while that one is out of sync.
+11. **A site does not confirm alone.** The seat names the full copy that shares T's site. Those two commit without the third only while that one is out of sync, or [straggles](#a-slow-survivor).
 12. **If only T can lead and the others are below its horizon**, they import from the owner first, and then from T.
 
 The map does not name the thin seat, since its entries have no room for a field in the journal. A copy that learns a membership from the map keeps the seat that it knew, and the next message corrects it.
@@ -98,6 +98,7 @@ We first blamed the pacing, and took that off an owner's catch-up, which did not
 With slow disks added, seed 1008 lost confirmed bytes. Only A and T had them, T was paused, and A's slow disk was emptied. T was replaced, and so became a former member with the last sound version.
 The primary consulted it three times and never asked it for a patch, since a thin copy ranked below a damaged one. It was then given a full seat, and imported the damage over its sound bytes.
 The last two sentences of rule 7 come from that. Neither the model nor 21 histories on real nodes had shown it.
+With other timing the same seed got stuck. T was consulted, but asked only in the repair's next round, up to 4 s later, and a rebuild ended each consultation first. It is now asked at once.
 
 The storm passed its 300 seeds. Storing the horizon in the journal then shifted every run's timing, and three failed. One more failed among the next 1,200.
 
@@ -108,36 +109,70 @@ The storm passed its 300 seeds. Storing the horizon in the journal then shifted 
 | 241 | An owner's return ended although the map had an older membership. No write was at risk. | The restored entry named the same three nodes. That could not happen while no copy returned within an epoch. The versions are now compared too. |
 | 1451 | A primary began to serve with no record left to replay, not even its no-op record. | It had led as a thin copy, digested that record, and only then become able to serve. The engine takes the epoch's inode numbers from that record, so such a primary now steps down. |
 
-So a few hundred seeds are not enough for this protocol. With the fixes, seeds 0 to 5,099 pass.
+So a few hundred seeds are not enough for this protocol. With the fixes, seeds 0 to 5,099 passed, and two of the next 9,900 failed.
+In 5985 a copy learned a membership from the map, and a late message about the one before made it acknowledge that as the primary's. So it kept a thin seat that had been filled in.
+In 10011 the storm was wrong: it emptied two members' disks, since only the disks named one of them. Someone else checked that change to the test.
 By our reading, an incomplete primary that imports its own no-op record could reach the state of seed 1451 without any thin copy. No test has shown that.
 
 ## On real nodes
 
-These runs had the patch below, a busy machine, volumes of few files, and seats lent after 1 to 5 s.
+These runs had a busy machine, volumes of few files, and seats lent after 1 to 5 s.
 
 Nine nodes with 27 volumes lost a site, and 30 s later a server. Before, nine volumes stayed down. Now the longest gap between two fsyncs was 3.0 s, which is one takeover, and none of 14,865 was lost.
 With five nodes, a death and then a reboot cost 2.9 s. Each is one run.
 
 An independent test compared about 30 files with a model after each step of 21 histories, and found no loss and no wrong read. It had each pair of copies confirm alone, emptied each copy in turn, killed nodes during returns and
-while T was filled in, damaged blocks, and ran backups and drains. It found that `accept-loss` did not say that the copy it chose was thin, while `status` advised draining the only node with the old mail. The patch corrects both.
-It did not try sites, a restore of etcd, Dovecot or large volumes.
+while T was filled in, damaged blocks, and ran backups and drains. It found that `accept-loss` did not say that the copy it chose was thin, while `status` advised draining the only node with the old mail. Both are corrected.
+
+A second test had sites that flapped under load, old images on T and on the owners, restores of etcd to before and during a loan, and all survivors rebooted at once. It found no loss and no wrong read.
+It found that a move to T waited instead of being refused, and that `node list` showed an absent owner as holding nothing.
+
+A third, with the [audit](../testing/audit/README.md), had two faults in a row and a blank disk. Nothing was lost, but it found the worst fault of the planner. An unfinished copy shortens the grace from ten minutes to five seconds,
+so that a rebuild resumes, and a cancelled thin copy counted as one. One hiccup thus had a rebooting server's volumes rebuilt. A thin copy now reports nothing, and starts afresh.
+
+Beside release 0.5, no seat was lent until `finalize`, and a node that had run this release was rolled back. That is one run. Dovecot has not run beside a thin copy.
+
+## Speed
+
+A survivor of a lost site takes 360 million files, so half an hour needs 200,000 a second. We had planned a new transfer of raw rows. A profile showed that the old one spent its time on seeks, and not on rows:
+the exporter opened a scan for each file's extents, and the importer one for each file and one for each gap between inode numbers. So we kept the format, with its resumption and its handling of damage, and removed the seeks. Every rebuild gains from that.
+
+| change | exporter, µs a file | importer | files a second |
+| --- | --- | --- | --- |
+| before | 19 to 21 | 22 | 21,000 |
+| One scan of all extents; three seeks to show that a batch of 256 items is new; rows in key order | 2.6 | 4.1 | 129,000 |
+| A thin copy puts each chunk in place as the next arrives | 2.2 | 4.5 to 4.8 | 131,000 to 152,000 |
+
+These are `examples/transfer.rs` of `emberfs-rocks`, with a million files, on four cores of a machine whose load was about 100. The old code took 8 and 10 µs on a quieter one.
+The last change saves no processor time. It overlaps the two halves of the work, and puts the second under the pacer. A fifth of the importer's time was then in building keys, a part at a time, which is fixed too.
+
+A primary makes four thin copies at a time. They share one rate, so 48 at once would all be seated at the end, and would each pin a snapshot until then.
+
+## A slow survivor
+
+T is put in the site that does not have the primary, so a commit takes the faster of C and T. But a slow primary hands over to C, and by rule 11 each commit then waited for it all the same.
+So a straggler now counts as out of sync. The price is that C and T confirm alone while the link to A's site takes over 40 ms. For the same reason the leveler first gives away the volumes that are led beside their thin copy.
+
+Nine nodes on four busy cores had 12 volumes, and seats were lent after 6 s. These are the fsyncs, at 200 a second, of the volumes that had a replica on the slow node and their primary elsewhere. No call failed.
+
+| phase | p99, ms | p99 in each second |
+| --- | --- | --- |
+| before | 3.0 | 4.3 2.4 1.9 3.1 |
+| a site is lost, and seats are lent | 5.1 | 7.2 5.1 2.5 4.2 5.4 4.0 9.2 19.2 4.0 2.6 3.0 2.0 |
+| seated | 3.5 | 2.1 3.2 4.9 3.9 5.3 6.2 2.7 2.1 2.9 2.6 |
+| one survivor is 100 ms away | 3.1 | 3.0 2.2 2.0 1.7 4.1 2.7 2.6 3.6 2.8 1.6 |
+| ten seconds later | 3.2 | 3.1 3.9 2.7 2.8 3.4 3.3 2.8 2.7 3.2 3.0 |
+| it is near again | 3.1 | 1.8 1.7 1.8 3.1 3.6 |
+| it dies | 2.8 | 5.7 2.9 3.1 3.0 2.8 3.4 2.7 2.2 1.8 |
+
+The longest fsync took 2.9 s, which is one takeover, after that death. The noise here is more than a fifth, so the run shows only that none of the 100 ms reaches these volumes.
 
 ## What is left
 
-No daemon lends a seat yet, so no encoding that is stored or sent differs. Two rules apply to every cluster already, and both only wait a little longer.
-A new copy must have reached the horizon, and a replica that learns a membership from elsewhere counts as having it only once its primary has sent it too.
-
-**The code in the tree still has the faults of seeds 1008, 40, 241 and 1451.** We have seen them only beside a thin copy. [thin-copies.patch](thin-copies.patch) fixes them, and turns thin copies on:
-
-    git apply -3 journal/thin-copies.patch && make golden && scripts/known-issues
-
-It adds `thin_after_s`, the horizon in the journal, a second hash for `fsck`, the words of `status` and `accept-loss`, the manual, and cases C1a to C1f.
-Replication's tests pass with it. The simulator's whole suite has not run with it, and the runs on real nodes came before these fixes. Before it lands, run both again, and the storm and `emberfs-sim --thin --packs` for tens of thousands of seeds. Then:
-
-1. **Speed.** A thin copy is made by today's import, at about 50,000 files a second, and is paced like a rebuild. Raw rows in key order should reach 200,000. Neither that nor the cost to the fsync's p99 has been measured, nor a site's loss at 48 nodes.
-2. **`accept-loss`** cannot reseat the owner. If C and T are both destroyed, empty servers must first take their numbers, as for any two lost copies. If it gives up writes that the owner has digested, rule 12 does not work.
-3. **`give-up`** needed no change that we could see, but `--site` has not been run beside a thin copy. No alert names thin copies, though `status` is degraded while there is one.
-4. **`status`** estimates a thin copy's time from the whole volume's size, and a thin copy's own bare or damaged state is not reported to its primary. `rebalance` does not know thin seats.
-5. A rebuild that is already under way for the absent copy, as after `node drain`, keeps its seat from being lent.
+1. A site's loss has run with nine nodes and small volumes, and not at 48.
+2. If only T is left, and both full copies are destroyed, empty servers must first take their numbers. If `accept-loss` gives up writes that the owner has digested, rule 12 does not work.
+3. A thin copy's own bare or damaged state is not reported to its primary.
+4. A rebuild that is already under way for the absent copy, as after `node drain`, keeps its seat from being lent. One that replaces T keeps a failed T from being replaced by another thin copy.
+5. A former thin copy that is given a full seat first catches up, and then imports everything. With tiny chunks that made one seed in 1,500 of `--thin --packs` miss the simulator's minute for a rebuild.
 6. Like any copy, an owner catches up only in a round without writes if the primary's history holds less than a record.
 7. The round numbers of rule 10 could replace the refusal to let a full copy rejoin in the same epoch.
