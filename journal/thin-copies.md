@@ -37,6 +37,7 @@ T votes and acknowledges like any member, so the rules for logs, elections and l
 10. **The owner gets its seat back at once**, as soon as it has caught up. It may do so in the epoch in which it left, and so may T, since acknowledgements from an earlier stay carry lower round numbers.
 11. **A site does not confirm alone.** The seat names the full copy that shares T's site. Those two commit without the third only while that one is out of sync, or [straggles](#a-slow-survivor).
 12. **If only T can lead and the others are below its horizon**, they import from the owner first, and then from T.
+13. **The operator can reseat the owner.** If T and one full copy are given up, the owner answers and the loss is accepted, the last full copy wins alone. Its first membership names the owner in T's place, so it confirms nothing until the owner has caught up.
 
 The map does not name the thin seat, since its entries have no room for a field in the journal. A copy that learns a membership from the map keeps the seat that it knew, and the next message corrects it.
 Safety does not rest on that. A thin seat that is forgotten falls under rule 7, and a full copy in a thin seat only does not serve.
@@ -62,6 +63,8 @@ There are three limits.
 - With B and C both destroyed, old bytes depend on A, as they do today. But today the volume stops, and with T it goes on. If A is lost too, a file's new end outlives its beginning.
 - With one site lost and a second cut off, C and T confirm writes in one building. Today nobody would.
 - If B's site returns and C's is lost before B has its seat back, A and B have no quorum. Today they have. Rule 10 keeps that window short, and every design that lends a vote has it.
+  Rule 13 ends that outage. We first thought of changing the membership and then holding an ordinary election, but only a primary may issue a membership, and a crash between the two would forget that a loss was accepted.
+  The first version ignored joint memberships as too rare. The first run on real nodes had one: the primary still held its lease when the owner returned, and began the return without a quorum. The model does not have this rule.
 
 ## The model
 
@@ -130,7 +133,9 @@ It found that a move to T waited instead of being refused, and that `node list` 
 A third, with the [audit](../testing/audit/README.md), had two faults in a row and a blank disk. Nothing was lost, but it found the worst fault of the planner. An unfinished copy shortens the grace from ten minutes to five seconds,
 so that a rebuild resumes, and a cancelled thin copy counted as one. One hiccup thus had a rebooting server's volumes rebuilt. A thin copy now reports nothing, and starts afresh.
 
-Beside release 0.5, no seat was lent until `finalize`, and a node that had run this release was rolled back. That is one run. Dovecot has not run beside a thin copy.
+Beside release 0.5, no seat was lent until `finalize`, and a node that had run this release was rolled back. That is one run. The audit with Dovecot and slow disks passed too, with a second loss of power 20 s after the first.
+
+Reseating was tried with C and T only paused and woken just after `accept-loss`, with the survivor killed then, with an emptied owner, and with a survivor that was behind. Nothing that the survivor had was lost, and later writes stayed on C and T as a fork.
 
 ## Speed
 
@@ -170,7 +175,8 @@ The longest fsync took 2.9 s, which is one takeover, after that death. The noise
 ## What is left
 
 1. A site's loss has run with nine nodes and small volumes, and not at 48.
-2. If only T is left, and both full copies are destroyed, empty servers must first take their numbers. If `accept-loss` gives up writes that the owner has digested, rule 12 does not work.
+2. If only T is left, and both full copies are destroyed, empty servers must first take their numbers. If `accept-loss` gives up writes that the owner has digested, rule 12 does not work, and rule 13 leaves a diverged owner, which must be emptied.
+   Four nodes cannot use rule 13, since two are too few to give up the other two.
 3. A thin copy's own bare or damaged state is not reported to its primary.
 4. A rebuild that is already under way for the absent copy, as after `node drain`, keeps its seat from being lent. One that replaces T keeps a failed T from being replaced by another thin copy.
 5. A former thin copy that is given a full seat first catches up, and then imports everything. With tiny chunks that made one seed in 1,500 of `--thin --packs` miss the simulator's minute for a rebuild.

@@ -64,11 +64,8 @@ pub fn run(Arguments { path, all, yes }: &Arguments) -> Result<()> {
     }
     for (volume, loss, thin_seat) in losses {
         print(&format!("volume {}: {}", node.path_of(volume), describe(&loss)));
-        if let Some(ThinSeat { owner, .. }) = thin_seat.filter(|seat| seat.node == loss.best_node) {
-            print(&format!(
-                "That copy is thin. If the other two are empty, ALL OLDER MAIL IS ONLY ON NODE {owner}, and the \
-                 volume restarts once that node is back. If its disks are gone too, see \"Thin copies\" in the runbook."
-            ));
+        if let Some(warning) = thin_seat.and_then(|seat| describe_seat(seat, &loss)) {
+            print(&warning);
         }
         if *yes {
             admin::ask(path, &Request::AcceptLoss(volume, loss.best))?;
@@ -79,13 +76,30 @@ pub fn run(Arguments { path, all, yes }: &Arguments) -> Result<()> {
     Ok(())
 }
 
+/// What else follows from a loss while a thin copy has a seat.
+fn describe_seat(ThinSeat { node, owner, .. }: ThinSeat, loss: &Loss) -> Option<String> {
+    if node == loss.best_node {
+        Some(format!(
+            "That copy is thin. If the other two are empty, ALL OLDER MAIL IS ONLY ON NODE {owner}, and the \
+             volume restarts once that node is back. If its disks are gone too, see \"Thin copies\" in the runbook."
+        ))
+    } else {
+        (loss.nodes.len() > 1 && loss.nodes.contains(&node)).then(|| {
+            format!(
+                "If both are given up, node {owner} takes its seat back from node {node}. BE SURE THAT THEY ARE OFF, \
+                 and not just cut off, since together they can go on confirming writes."
+            )
+        })
+    }
+}
+
 fn describe(Loss { nodes, best_node, best }: &Loss) -> String {
     let nodes = list(nodes);
     if *best == Position::default() {
         format!("nodes {nodes} have lost their copies. It restarts EMPTY: EVERY FILE WILL BE LOST.")
     } else {
         format!(
-            "nodes {nodes} have lost data. It restarts from node {best_node}'s copy, which ends at \
+            "nodes {nodes} have lost data, or are given up. It restarts from node {best_node}'s copy, which ends at \
              position {best}. EVERY LATER WRITE WILL BE LOST, which includes all that was written \
              while node {best_node} was away."
         )

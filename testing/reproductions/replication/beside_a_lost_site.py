@@ -3,6 +3,8 @@
 
 VARIANT `reboots`: each survivor reboots in turn, as the runbook says.
 Right: `ok-to-stop` agrees each time, but not to a second site, and no call on another server fails.
+VARIANT `reseat`: a second site is lost, with a thin and a full copy of one volume, and the first returns.
+Right: the volume waits until the operator has given that site up and accepted the loss. It then has every file.
 """
 
 import itertools
@@ -57,6 +59,27 @@ def reboot_in_turn(fleet: Fleet) -> list[str]:
     return wrong + Mail.errors
 
 
+def reseat(fleet: Fleet) -> list[str]:
+    mail = Mail(fleet.mount(2))
+    until("some mail", lambda: len(Mail.confirmed) > 100)
+    mail.stop()
+    fleet.kill(3, 6)
+    fleet.start(*FIRST_SITE)
+    until("the first site", lambda: all(map(fleet.is_mounted, FIRST_SITE)))
+    wrong = ["a loss is offered at once"] * ("nothing has been changed" in run("emberfs accept-loss --all m2")[1])
+    until("the give-up", lambda: run("emberfs give-up --site s3 --without-catching-up m2")[0] == 0)
+    until("the loss", lambda: "node 1 takes its seat back" in run("emberfs accept-loss --all m2")[1])
+
+    def is_served() -> bool:
+        for node in 2, 5:
+            run(f"emberfs accept-loss --all --yes m{node}")
+        return all(rig.serves(f"m5/{volume}") for volume in PLACES)
+
+    wrong += ["a volume stays down"] * (not rig.eventually(is_served, 40))
+    fleet.start(3, 6)
+    return wrong
+
+
 def case() -> tuple[bool, str]:
     fleet = Fleet(6, "--thin-after 1", sites=3)
     for volume, (primary, *replicas) in PLACES.items():
@@ -71,7 +94,7 @@ def case() -> tuple[bool, str]:
 
     fleet.kill(*FIRST_SITE)
     until("the seats", are_all_seated)
-    wrong = reboot_in_turn(fleet)
+    wrong = reboot_in_turn(fleet) if rig.VARIANT == "reboots" else reseat(fleet)
     wrong += [f"{name} is lost" for name, data in Mail.confirmed.items() if rig.contents(f"m5/{name}") != data]
     fleet.start(*(node for node in fleet.nodes if not fleet.is_up(node)))
     wrong += ["the cluster does not heal"] * (not rig.eventually(fleet.is_well, 60))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use emberfs_placement::{Fleet, Leveler, Order, Planner, Step, successor};
-use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
+use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus, WaitingFor};
 use emberfs_types::{Instant, Member, MemberState, NodeId, Position, ThinSeat, VolumeId};
 
 const V: VolumeId = VolumeId(1);
@@ -202,6 +202,18 @@ fn no_seat_is_lent_unless_the_planner_is_told_to() {
     let mut primary = Primary::new(12, true);
     primary.planner.set_thin_after(None);
     assert_eq!(replacement(primary.next_order(2 * GRACE)).0, B);
+}
+
+#[test]
+fn a_primary_that_has_lost_both_replicas_beside_a_thin_copy_hears_that_they_are_given_up() {
+    let mut primary = Primary::new(12, true);
+    primary.lose_site(B);
+    let seat = primary.lend(B);
+    primary.copy.waiting_for = Some(WaitingFor::Quorum);
+    primary.down.push(seat.node);
+    assert_eq!(primary.next_order(5), None);
+    primary.members[seat.node.0 as usize - 1].is_given_up = true;
+    assert_eq!(primary.next_order(5), Some((0, Order::GiveUp(seat.node))));
 }
 
 #[test]

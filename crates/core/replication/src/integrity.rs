@@ -110,7 +110,10 @@ impl VolumeCopy {
 
     /// The loss that the operator would have to accept, if nothing else keeps the volume waiting.
     pub fn loss(&self, cx: &Cx<'_>) -> Option<Loss> {
-        self.takeover.pre_voters().next()?;
+        let has_owner = self.members.current().thin.iter().any(|seat| cx.is_live(seat.owner));
+        if self.takeover.pre_voters().next().is_none() && !has_owner {
+            return None;
+        }
         let own = self.voter_state(cx);
         let accepting = VoterState { accepted_loss: Some(Position::default()), ..own.clone() };
         if self.is_agreed(cx, &own) || !self.is_agreed(cx, &accepting) {
@@ -122,8 +125,12 @@ impl VolumeCopy {
         let is_whole = |copy: &NodeId| {
             all.clone().any(|(node, state)| node == *copy && state.has_lost_nothing(best))
         };
-        let nodes =
-            self.members.current().copies.iter().copied().filter(|copy| !is_whole(copy)).collect();
+        let nodes = match self.seat_to_reclaim(&own) {
+            Some(_) => own.given_up.to_vec(),
+            None => {
+                self.members.current().copies.iter().copied().filter(|it| !is_whole(it)).collect()
+            }
+        };
         Some(Loss { nodes, best_node, best })
     }
 

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus, WaitingFor};
+use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
 use emberfs_types::{Instant, MemberState, NodeId, VolumeId};
 
 use crate::fleet::shuffle;
@@ -118,12 +118,9 @@ impl Planner {
     pub fn decide(&mut self, now: Instant, fleet: &Fleet, copies: &[VolumeStatus]) -> Vec<Order> {
         let led: Vec<_> = copies.iter().filter(|copy| copy.role == RoleName::Primary).collect();
         self.observe(now, &led);
-        let awaited = copies.iter().flat_map(|copy| match &copy.waiting_for {
-            Some(WaitingFor::Copies(nodes)) => nodes.as_slice(),
-            _ => &[],
-        });
-        let given_up: BTreeSet<_> = awaited.filter(|&&node| fleet.is_given_up(node)).collect();
-        let mut orders: Vec<_> = given_up.into_iter().copied().map(Order::GiveUp).collect();
+        let awaited = copies.iter().flat_map(VolumeStatus::awaited_nodes);
+        let given_up: BTreeSet<_> = awaited.filter(|&node| fleet.is_given_up(node)).collect();
+        let mut orders: Vec<_> = given_up.into_iter().map(Order::GiveUp).collect();
 
         let mut staying = Vec::new();
         for copy in led.iter().filter(|copy| copy.handing_to.or(copy.joining).is_none()) {

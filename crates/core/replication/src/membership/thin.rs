@@ -10,6 +10,9 @@
 //! - A thin copy never serves. If it wins an election, it ships its records and hands over.
 //! - A copy that lacks more than its seat allows takes no records until it has imported everything again.
 //! - No former member is erased while a member is thin (see [`super::decommission`]).
+//!
+//! If the thin copy and a full one are both lost, the other full copy and the owner are no quorum. The operator
+//! can give both up and accept the loss. The survivor then wins alone, and *reseats* the owner.
 
 use std::time::Duration;
 
@@ -19,7 +22,7 @@ use crate::Refusal;
 use crate::commit::primary::Leading;
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
-use crate::message::{Condition, Topic};
+use crate::message::{Condition, Topic, VoterState};
 use crate::repair::Repairs;
 use crate::term::Role;
 
@@ -182,8 +185,29 @@ impl VolumeCopy {
 
     /// Whether this copy needs heartbeats with `node` because that owns the thin seat.
     pub fn awaits_owner(&self, node: NodeId) -> bool {
-        self.members.current().is_owner(node)
-            && (self.serving().is_some() || self.seat_beyond_reach().is_some())
+        let membership = self.members.current();
+        let follows =
+            matches!(self.term.role(), Role::Following(_)) && !self.takeover.is_in_pre_vote();
+        membership.is_owner(node)
+            && membership.copies.contains(&self.node)
+            && (!follows || self.seat_beyond_reach().is_some())
+    }
+
+    /// The seat that this copy could give back to its owner without a quorum, given its `own` state. It must
+    /// be a full copy that has lost nothing, and both others must be given up. A change of copies that they
+    /// have left unfinished is ignored.
+    pub fn seat_to_reclaim(&self, own: &VoterState) -> Option<ThinSeat> {
+        let membership = self.members.current();
+        let mut copies = membership.sets().next()?;
+        let is_last = copies.clone().filter(|node| !own.given_up.contains(node)).eq([self.node])
+            && own.condition > Condition::Thin
+            && own.has_lost_nothing(own.last);
+        copies.find_map(|node| membership.thin_seat_of(node)).copied().filter(|_| is_last)
+    }
+
+    /// That seat, once the operator has accepted the loss.
+    pub fn reclaimed_seat(&self, own: &VoterState) -> Option<ThinSeat> {
+        own.accepted_loss.filter(|&it| it <= own.last).and_then(|_| self.seat_to_reclaim(own))
     }
 
     /// Begins to replace `outgoing` with a thin copy. If that is thin already, its terms are passed on.

@@ -191,6 +191,10 @@ impl<J: Journal> Replicator<J> {
         let is_expected = copy.loss(&self.cx).is_some_and(|loss| loss.best == best);
         if is_expected {
             copy.takeover.accepted_loss = Some(best);
+            // A primary that has lost both its replicas needs a new epoch to reseat the owner.
+            if matches!(copy.term.role(), Role::Leading(_)) {
+                copy.step_down(&mut self.cx);
+            }
         }
         is_expected
     }

@@ -187,10 +187,7 @@ impl Coordinator {
     /// Acts on the give-ups that the map had in a read which began after `asked`.
     pub(super) fn apply_give_ups(&mut self, asked: Instant, members: &[Member]) {
         let fleet = Fleet::new(members);
-        let awaited = self.copies().into_iter().flat_map(|copy| match copy.waiting_for {
-            Some(WaitingFor::Copies(nodes)) => nodes,
-            _ => Vec::new(),
-        });
+        let awaited = self.copies().into_iter().flat_map(|copy| copy.awaited_nodes());
         for node in awaited.filter(|&node| fleet.is_given_up(node)).collect::<BTreeSet<_>>() {
             self.give_up_on(node, asked);
         }

@@ -1,10 +1,10 @@
 //! Lending an absent copy's seat to a thin copy. A leads, B is absent, and D is thin.
 
-use emberfs_replication::{Notice, Refusal, ReplicaStatus, Replicator, RoleName};
+use emberfs_replication::{Notice, Refusal, ReplicaStatus, Replicator, RoleName, WaitingFor};
 use emberfs_types::{Epoch, Index, InodeId, LEASE_TERM, NodeId, Version};
 
 use super::{V, expect_identical_copies, expect_primary, longest_stall, status};
-use crate::world::{A, B, C, D, E, FOUNDERS, Setup, World, ms};
+use crate::world::{A, B, C, D, Disk, E, FOUNDERS, Setup, World, ms};
 
 fn running_at(version: Version) -> World {
     let mut world = World::unstarted(1, Setup::default());
@@ -454,6 +454,131 @@ fn two_emptied_copies_import_from_the_owner_and_then_from_the_thin_copy() {
     let has_served =
         |(_, node, it): &(_, _, _)| *node == D && matches!(it, Notice::Promoted { .. });
     assert!(!world.notices.iter().any(has_served));
+}
+
+/// The loss that `node` waits for the operator to accept, as the nodes that are lost.
+fn offered_loss(world: &mut World, node: NodeId) -> Option<Vec<NodeId>> {
+    world.run(ms(8000));
+    let Some(WaitingFor::Loss(loss)) = status(world, node).waiting_for else { return None };
+    Some(loss.nodes)
+}
+
+fn give_up(world: &mut World, on: NodeId, nodes: &[NodeId]) {
+    for &node in nodes {
+        world.act(on, |core, now| core.give_up_on(now, node));
+    }
+}
+
+#[test]
+fn the_last_full_copy_reseats_the_owner_once_both_others_are_given_up_and_the_loss_is_accepted() {
+    for (last, lost, reboots) in [(A, C, false), (A, C, true), (C, A, false), (C, A, true)] {
+        let mut world = with_thin_copy();
+        world.write_interval = None;
+        world.run(ms(500));
+        world.crash(lost);
+        world.crash(D);
+        if reboots {
+            world.crash(last);
+            world.start(last);
+        }
+        world.write_interval = Some(ms(5));
+        world.run(ms(8000));
+        give_up(&mut world, last, &[lost, D]);
+        assert_eq!(offered_loss(&mut world, last), None, "the owner is away");
+        world.start(B);
+        assert_eq!(offered_loss(&mut world, last).map(|it| it.len()), Some(2));
+        assert_eq!(world.primary(V), None);
+
+        assert!(world.accept_loss(last, V));
+        expect_primary(&mut world, &[last], ms(10_000));
+        assert!(longest_stall(&mut world, ms(2000)) < ms(15));
+        assert_eq!(
+            (&world.map[&V].copies[..], status(&world, last).thin_seat),
+            (&FOUNDERS[..], None)
+        );
+
+        world.start(lost);
+        world.start(D);
+        world.run(ms(15_000));
+        expect_identical_copies(&mut world);
+    }
+}
+
+#[test]
+fn the_owner_is_reseated_if_both_others_are_lost_at_any_moment_of_its_return() {
+    for step in 0..40 {
+        let mut world = with_thin_copy();
+        world.write_interval = None;
+        world.start(B);
+        world.run(ms(1000));
+        world.act(A, |core, now| core.replace_copy(now, V, D, B)).unwrap().unwrap();
+        world.run(ms(step));
+        world.crash(C);
+        world.crash(D);
+        world.run(ms(5000));
+        give_up(&mut world, A, &[C, D]);
+        if world.primary(V).is_none() {
+            assert_eq!(offered_loss(&mut world, A), Some(vec![D, C]), "step {step}");
+            assert!(world.accept_loss(A, V));
+        }
+        expect_primary(&mut world, &[A], ms(10_000));
+        world.write_interval = Some(ms(5));
+        assert!(longest_stall(&mut world, ms(1000)) < ms(100));
+        assert_eq!(world.map[&V].copies, FOUNDERS);
+    }
+}
+
+#[test]
+fn no_owner_is_reseated_while_a_copy_is_not_given_up_or_by_one_that_is_thin_or_empty() {
+    for (last, given_up, is_emptied) in
+        [(A, &[C][..], false), (A, &[D], false), (D, &[A, C], false), (A, &[C, D], true)]
+    {
+        let mut world = with_thin_copy();
+        for node in [A, C, D].into_iter().filter(|&it| it != last) {
+            world.crash(node);
+        }
+        if is_emptied {
+            let journal = world.image(last).journal;
+            world.replace_disk(last, Disk { journal, ..world.empty_disk() });
+            world.start(last);
+        }
+        world.start(B);
+        world.run(ms(8000));
+        give_up(&mut world, last, given_up);
+        assert_eq!(offered_loss(&mut world, last), None);
+        assert_eq!(world.primary(V), None);
+    }
+}
+
+#[test]
+fn writes_that_only_the_lost_site_confirmed_are_kept_there_after_the_owner_is_reseated() {
+    let mut world = with_thin_copy();
+    world.crash(A);
+    expect_primary(&mut world, &[C], LEASE_TERM + ms(2000));
+    world.run(ms(4000));
+    world.write_interval = None;
+    world.crash(C);
+    world.crash(D);
+    world.start(A);
+    world.start(B);
+    world.run(ms(8000));
+    give_up(&mut world, A, &[C, D]);
+    assert_eq!(offered_loss(&mut world, A), Some(vec![D, C]));
+
+    world.has_lost_a_disk = true;
+    let kept = status(&world, A).last.index.0 as usize;
+    world.oracles.get_mut(&V).unwrap().stream.truncate(kept);
+    assert!(world.accept_loss(A, V));
+    expect_primary(&mut world, &[A], ms(10_000));
+    world.write_interval = Some(ms(5));
+    world.run(ms(100));
+    world.start(C);
+    world.start(D);
+    assert!(longest_stall(&mut world, ms(20_000)) < ms(15));
+    assert!(status(&world, C).diverged);
+    for node in [C, D] {
+        assert!(world.node(node).disk.store.now[&V].prints.len() > kept);
+    }
 }
 
 #[test]
