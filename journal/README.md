@@ -14,6 +14,8 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Two polling threads, and more only in a burst](two-polling-threads.md)
 - [Callers poll only near a commit's expected end](polling-near-the-end.md)
 - [Background work in the tail of a commit](background-io.md)
+- [Background threads in the tail of a commit](background-threads.md)
+- [Flushes for records that nobody awaits](unawaited-records.md)
 - [Checkpoints in the tail of a commit](checkpoint-tail.md)
 - [Profile-guided optimization, and huge pages](guided-optimization.md)
 - [Spreading shards early, and short time slices](spreading-early.md)

@@ -9,6 +9,13 @@ pub fn of(bytes: &[u8]) -> [u8; LEN] {
     crc_fast::crc32_iscsi(bytes).to_le_bytes()
 }
 
+/// The same, of all these bytes in a row.
+pub fn of_pieces<'a>(pieces: impl Iterator<Item = &'a [u8]>) -> [u8; LEN] {
+    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    pieces.for_each(|piece| digest.update(piece));
+    (digest.finalize() as u32).to_le_bytes()
+}
+
 /// A checksum followed by `bytes`.
 pub fn prepend(bytes: &[u8]) -> Vec<u8> {
     [&of(bytes), bytes].concat()

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use emberfs_store::{GROUP_PREFIX, Shelf};
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Env, LogLevel, Options,
-    SliceTransform,
+    BlockBasedIndexType, BlockBasedOptions, Cache, CompactionDecision, DBCompressionType, Env,
+    LogLevel, Options, SliceTransform,
 };
 
 use crate::Upstream;
@@ -152,6 +152,11 @@ pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::
     options.set_max_compaction_bytes(4 * sizes.segment);
     // Removing much at once leaves runs of tombstones, which slow scans and hold space.
     options.add_compact_on_deletion_collector_factory(1024, 768, 0.5);
+    // This is the only code of ours that a compaction calls often.
+    options.set_compaction_filter("give-way", |_, _: &[u8], _: &[u8]| {
+        emberfs_host::give_way();
+        CompactionDecision::Keep
+    });
     // Tables reach the disk in the same small steps as segments do.
     options.set_writable_file_max_buffer_size(crate::writeback::STEP);
     options.set_bytes_per_sync(crate::writeback::STEP);

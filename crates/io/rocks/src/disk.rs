@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use emberfs_host::give_way;
 use emberfs_store::{
     Address, Batch, Fault, GROUP_PREFIX, MEDIUM_KEYS, Medium, NonBlockingRead, Owner, Rows, View,
 };
@@ -347,7 +348,7 @@ self_cell::self_cell! {
     }
 }
 
-/// The store as it was at one moment.
+/// The store as it was at one moment. Only background work reads one, so each read may give way.
 pub struct Snapshot {
     rows: OwnedSnapshot,
     pub(crate) pin: SnapshotPin,
@@ -356,6 +357,7 @@ pub struct Snapshot {
 
 impl View for Snapshot {
     fn get<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, Damage> {
+        give_way();
         let value = self.rows.borrow_dependent().get_pinned(key).map_err(|error| damage(&error))?;
         Ok(value.map(|value| read(&value)))
     }
@@ -364,15 +366,25 @@ impl View for Snapshot {
         let mut options = ReadOptions::default();
         options.set_snapshot(self.rows.borrow_dependent());
         options.fill_cache(false);
-        Scan::new(&self.rows.borrow_owner().index, options, keys)
+        GivingWay(Scan::new(&self.rows.borrow_owner().index, options, keys))
     }
 
     fn load(&self, address: Address, into: &mut [u8]) -> bool {
+        give_way();
         let open = self.rows.borrow_owner();
         if self.is_uncached {
             open.segments.evict_if_false(address, into);
         }
         open.load(address, into)
+    }
+}
+
+struct GivingWay<'a>(Scan<'a>);
+
+impl Rows for GivingWay<'_> {
+    fn next(&mut self) -> Result<Option<(&[u8], &[u8])>, Damage> {
+        give_way();
+        self.0.next()
     }
 }
 

@@ -27,6 +27,7 @@ fn free_gradually(file: &File, is_urgent: bool) -> io::Result<()> {
     let found = file.metadata()?;
     let mut len = if found.nlink() == 0 { found.len() } else { 0 };
     while len > STEP {
+        emberfs_host::give_way();
         let began = Instant::now();
         len -= STEP;
         file.set_len(len)?;

@@ -17,9 +17,11 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use emberfs_host::give_way;
 use emberfs_store::checksum;
 use rocksdb::{DB, LiveFile};
 
@@ -27,6 +29,7 @@ use crate::freeing::remove_gradually;
 use crate::read_errors::read_spare;
 use crate::space::BALLAST;
 use crate::spare_manifest::SPARE_MANIFEST;
+use crate::writeback::PIECE;
 use crate::{OpenError, writeback};
 
 pub const SPARES: &str = "spare";
@@ -70,12 +73,26 @@ pub fn refresh(index: &DB, bytes_min: usize, is_urgent: impl Fn() -> bool) -> io
     }
     let has_new = !missing.is_empty();
     for (name, (table, part)) in missing {
-        let (offset, mut bytes) = (part.start as u64, vec![0; part.len()]);
-        File::open(index.path().join(table))?.read_exact_at(&mut bytes, offset)?;
-        let spare = checksum::prepend(&[&offset.to_le_bytes()[..], &bytes].concat());
+        let spare = spare_of(&File::open(index.path().join(table))?, part)?;
         write_spare(index.path(), name, &spare, &is_urgent)?;
     }
     if has_new { File::open(spares)?.sync_all() } else { Ok(()) }
+}
+
+/// The spare copy of a part of a table. That can have many megabytes, so it is made in pieces.
+fn spare_of(table: &File, part: Range<usize>) -> io::Result<Vec<u8>> {
+    let offset = (part.start as u64).to_le_bytes();
+    let mut spare = Vec::with_capacity(checksum::LEN + offset.len() + part.len());
+    spare.extend([0; checksum::LEN].into_iter().chain(offset));
+    for at in part.clone().step_by(PIECE) {
+        give_way();
+        let start = spare.len();
+        spare.resize(start + PIECE.min(part.end - at), 0);
+        table.read_exact_at(&mut spare[start..], at as u64)?;
+    }
+    let (sum, covered) = spare.split_at_mut(checksum::LEN);
+    sum.copy_from_slice(&checksum::of_pieces(covered.chunks(PIECE).inspect(|_| give_way())));
+    Ok(spare)
 }
 
 /// Whether `table` is newer than `other`, and their keys overlap.

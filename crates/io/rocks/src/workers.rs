@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use emberfs_host::{BulkWork, on_bulk_processors};
+use emberfs_host::{BulkWork, give_way, on_bulk_processors};
 use emberfs_store::{Exports, Fault, INLINE_MAX, Medium, read_patch};
 use emberfs_types::{Damage, ExportId, Fetch, Record, StoreEvent, StoreJob, VolumeId, Wanted};
 
@@ -303,6 +303,7 @@ pub fn preload(shared: &Shared, reader: &Reader, mut room: usize) {
     let volumes = lock(&shared.writer).stored().into_keys();
     for volume in volumes {
         let go_on = |bytes| {
+            give_way();
             room = room.saturating_sub(bytes);
             room > 0 && shared.sleep(Duration::ZERO)
         };
@@ -314,9 +315,9 @@ pub fn preload(shared: &Shared, reader: &Reader, mut room: usize) {
 
 pub fn warm(shared: &Shared, reader: &Reader, hints: &Receiver<StoreJob>) {
     for hint in hints {
-        if let StoreJob::Warm(volume, ranges) = hint
-            && let Err(damage) = reader.warm(volume, &ranges)
-        {
+        let StoreJob::Warm(volume, ranges) = hint else { continue };
+        let mut ranges = ranges.chunks(1).inspect(|_| give_way());
+        if let Err(damage) = ranges.try_for_each(|range| reader.warm(volume, range)) {
             shared.report(StoreEvent::Damaged(damage));
         }
     }

@@ -19,6 +19,9 @@ use crate::{lock, sys};
 /// The most bytes that are sent to the disk at once.
 pub const STEP: u64 = 256 << 10;
 
+/// About how much is copied between two chances to give way, which takes some 70 µs.
+pub const PIECE: usize = 128 << 10;
+
 /// A sync of a file also sends what has been written to it meanwhile, and sends that all at once. So
 /// digestion waits for the sync to end once it has written this much.
 const DURING_SYNC_MAX: u64 = 4 * STEP;
@@ -190,7 +193,10 @@ impl Writeback {
 /// Fills a new file, and sends all but its last step to the disk, with pauses for the journal. Once it
 /// `is_urgent`, the rest is left for the caller's sync.
 pub fn write_in_steps(file: &File, bytes: &[u8], is_urgent: impl Fn() -> bool) -> io::Result<()> {
-    file.write_all_at(bytes, 0)?;
+    for (piece, at) in bytes.chunks(PIECE).zip((0..).step_by(PIECE)) {
+        emberfs_host::give_way();
+        file.write_all_at(piece, at)?;
+    }
     let steps = bytes.len() / STEP as usize + 1;
     let pause = (PAUSES_MAX / steps as u32).clamp(PAUSE_MIN, PAUSE);
     for end in (STEP..bytes.len() as u64).step_by(STEP as usize).take_while(|_| !is_urgent()) {

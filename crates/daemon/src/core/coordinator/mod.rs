@@ -196,7 +196,9 @@ impl Coordinator {
             } else if now >= tick_at {
                 tick_at = now + TICK;
                 self.common.record_wait(None);
-                self.common.library.set_spare_processors(processors.were_spare());
+                let are_spare = processors.were_spare();
+                self.common.library.set_spare_processors(are_spare);
+                emberfs_host::set_callers_yield(are_spare);
                 self.common.library.set_bulk_processors(bulk_processors.first_in_use());
                 self.continue_probes(now);
                 self.ask_for_version();
