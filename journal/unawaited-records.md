@@ -13,7 +13,7 @@
   | 1 | 11.6, 11.7, 13.9 | 12.5, 9.9, 11.5 |
   | 4 | 12.0, 10.9, 11.3 | 10.5, 10.9, 11.1 |
 
-  It also makes a lock ten times as likely to be uncommitted when its daemon crashes. [The mirror](one-flush.md) has meanwhile nearly halved what a needless flush costs.
+  It also makes a lock several times as likely to be uncommitted when its daemon crashes. [The mirror](one-flush.md) has meanwhile nearly halved what a needless flush costs.
 - **Shipping at once and flushing later** would keep R2 and cover changes too. It needs a message that asks the replicas to flush, which then lies on the path of an fsync. We did not build it.
 
 What is left: time Dovecot with the patch on an idle machine's disk. If it gains, change R2, run the simulator and have it attacked. Only clippy and those runs have checked it.
