@@ -1,6 +1,7 @@
 //! What a volume holds: inodes, and the names that lead to them.
 
 use std::fmt;
+use std::iter::successors;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -231,6 +232,7 @@ pub struct NameHint(u32);
 
 impl NameHint {
     const COOKIE_SHIFT: u32 = 55;
+    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
     fn new(dir: InodeId, name: &Name) -> Self {
         Self(Self::hash(dir) << 10 | ((name.cookie().0 >> Self::COOKIE_SHIFT) as u32) << 2)
@@ -238,7 +240,7 @@ impl NameHint {
 
     /// What [`Self::dir_hash`] gives for the files in this directory.
     pub fn hash(dir: InodeId) -> u32 {
-        ((dir.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 42) as u32).max(1)
+        ((dir.0.wrapping_mul(Self::MULTIPLIER) >> 42) as u32).max(1)
     }
 
     /// A hash of the name's directory.
@@ -246,13 +248,27 @@ impl NameHint {
         self.0 >> 10
     }
 
-    /// The numbers that have that hash, in order. The multiplier is the golden ratio's, so each follows the last by a Fibonacci number.
+    /// The numbers that have that hash, in order.
+    ///
+    /// The multiplier is the golden ratio's, so adding a greater Fibonacci number changes the product by less. That
+    /// leads to one such number in 33 steps, and from each to its neighbours.
     pub fn directories(self) -> impl Iterator<Item = InodeId> {
-        const STEPS: [u64; 5] = [832_040, 1_346_269, 2_178_309, 3_524_578, 5_702_887];
-        let fits = move |id: &InodeId| Self::hash(*id) == self.dir_hash();
-        let next =
-            move |last: &InodeId| STEPS.map(|step| InodeId(last.0 + step)).into_iter().find(fits);
-        std::iter::successors((0..=STEPS[4]).map(InodeId).find(fits), next)
+        const GAPS: [i64; 5] = [832_040, 1_346_269, 2_178_309, 3_524_578, 5_702_887];
+        let product = |number: i64| number.wrapping_mul(Self::MULTIPLIER.cast_signed());
+        let middle = (u64::from(self.dir_hash()) << 42 | 1 << 41).cast_signed();
+        let fibonacci =
+            successors(Some((1, 2)), |&(one, two)| Some((two, one + two))).map(|it| it.0);
+        let any = fibonacci.take_while(|&it| it <= GAPS[4]).fold(0, |number, step| {
+            let miss = middle.wrapping_sub(product(number));
+            number + step * (miss as f64 / product(step) as f64).round() as i64
+        });
+        let fits =
+            move |number: &i64| Self::hash(InodeId(number.cast_unsigned())) == self.dir_hash();
+        let walk = move |from, sign: i64| {
+            successors(from, move |last| GAPS.map(|gap| last + sign * gap).into_iter().find(fits))
+        };
+        let below_zero = walk(Some(any), -1).find(|&it| it < 0);
+        walk(below_zero, 1).filter_map(|it| it.try_into().ok().map(InodeId))
     }
 
     /// The part of that directory's listing in which the name lies.
@@ -334,6 +350,10 @@ fn a_hint_leads_to_every_directory_that_has_its_hash() {
         let hint = NameHint::new(dir, &Name::new(b"name").unwrap());
         let all = (0..30_000_000).map(InodeId).filter(|&it| NameHint::hash(it) == hint.dir_hash());
         assert!(all.eq(hint.directories().take_while(|it| it.0 < 30_000_000)));
+    }
+    for dir in (0..100_000).map(|it| InodeId(it * 97)) {
+        let hint = NameHint::new(dir, &Name::new(b"name").unwrap());
+        assert_eq!(hint.directories().find(|&it| it >= dir), Some(dir));
     }
     let far = InodeId(1 << 38);
     assert!(

@@ -22,6 +22,7 @@ const RUNNING_MAX: usize = 4;
 /// How many scans, and how many replies, are remembered.
 const KEPT_MAX: usize = 256;
 const DIGEST_TIMEOUT: Duration = Duration::from_secs(30);
+const URGENT_WAIT: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(10);
 /// A scan that has ended is forgotten once nobody has asked for it for this long, since its list may be large.
 const KEPT_FOR: Duration = Duration::from_secs(20);
@@ -113,7 +114,11 @@ fn run(
     volume: VolumeId,
     list: &List,
 ) -> Result<Report, String> {
-    _ = rustix::process::nice(NICE);
+    // Paths take little work, and are wanted most when the machine is busy. One that is missing does no harm.
+    let is_urgent = matches!(list, List::Paths(_));
+    if !is_urgent {
+        _ = rustix::process::nice(NICE);
+    }
     let Ok(Response::Status(status)) = admin::ask_at(runtime_dir, &Request::Status) else {
         return Err("it is too busy to answer".into());
     };
@@ -122,7 +127,8 @@ fn run(
     let committed = copy.ok_or("it has no copy of the volume")?.committed;
     while began.elapsed() < DIGEST_TIMEOUT {
         let snapshot = snapshots.take(volume).map_err(|damage| damage.to_string())?;
-        if let Some(snapshot) = snapshot.filter(|it| it.position().index >= committed) {
+        let will_do = is_urgent && began.elapsed() >= URGENT_WAIT;
+        if let Some(snapshot) = snapshot.filter(|it| will_do || it.position().index >= committed) {
             let report = match *list {
                 List::Directories(dir, depth) => scan::measure(&snapshot, dir, depth),
                 List::Paths(ref inodes) => paths::find(&snapshot, inodes),
