@@ -40,9 +40,31 @@ the daemon's exit waits with it. Closing the window would take a process that on
 
 | missing on 6.12 | what happens |
 | --- | --- |
-| `PIDFD_GET_INFO` | Each of the library's calls on a path reads `/proc`. `doctor` warns. |
+| `PIDFD_GET_INFO` | Each of the library's calls on a path reads `/proc`, which costs Dovecot about a sixth of its rate. `doctor` warns. |
 | Connectable file handles ([VL3b](bugs/vl3-watch-below-a-removed-directory.md)) | The notifier learns a dentry's parent from a fanotify event, which costs the watch one more `IN_ATTRIB`. |
 | fanotify's choice of error | The gate gives `EPERM` in place of `EIO`. |
+
+## What was run
+
+`as_oldest_kernel.py` hides the three newer features behind a seccomp filter, so that `make test` covers these paths on any kernel. Under it all 284 of the library's tests passed, and so did a process that kept release 0.5's library through an upgrade.
+
+Dovecot's deliveries a second, with two clients under the library, alternately. Both sides had the filter, and three cores of a machine whose load was over 100. So only the ratio means anything.
+
+| | | | |
+| --- | --- | --- | --- |
+| with `PIDFD_GET_INFO` | 209 | 164 | 164 |
+| without | 168 | 137 | 135 |
+
+`scripts/with-oldest-kernel` boots Debian's 6.12.124. We had only QEMU's emulation, on that same busy machine.
+
+| on the real kernel | result |
+| --- | --- |
+| `doctor`, and the test that sends lingering sockets to a node, freezes it and kills it | Both passed. |
+| 60 of the library's tests | 58 passed. Two need mappings, and had shared a cluster without them. The script now gives each test a process. The rest were not reached. |
+| `emberfs check`, on three emulated cores in real time | **No verdict.** Nothing was lost or misread in 587 calls. But 14 took over 5 s, 84 failed far from any fault, and the run broke off before reading everything back. We blame the emulation, and have not shown that. |
+| The same with a clock that counts instructions | It took minutes for each second, and was stopped after three faults. |
+
+**So the promises are unchecked on the real 6.12.** Run the script with `ACCEL=kvm` on a machine where that works.
 
 ## The attack
 

@@ -17,6 +17,15 @@ Remembering the names of recent lookups would have needed no index. But it would
 
 A user who is not root may not ask the index, and still gets the walk. So does a volume with no local copy, until `finalize`. A file whose hinted name was removed has no path, although it may have another link.
 
+## Times
+
+These are from one volume on three cores of a busy machine, with 300 busy files. `top` spends 2 s on counting. A first version searched for each hint's first number, at the lowest priority, and named 15 homes of 300 in its 3 s.
+
+| homes | `top --json`, which named all 300 | `du --all`, three runs |
+| --- | --- | --- |
+| 23,000 | 2.3 s | 1.0 to 2.0 s |
+| 230,000 | 2.9 s | 2.6 to 4.0 s |
+
 ## Test
 
 Case B5, and `a_hint_leads_to_every_directory_that_has_its_hash`.

@@ -85,7 +85,7 @@ pub(crate) struct Settings {
     /// case for the library (R16), and the slower.
     pub switches_user: bool,
     /// Lines that override the examples.
-    pub overrides: &'static str,
+    pub overrides: String,
 }
 
 /// A running Dovecot. Any name is a user.
@@ -119,7 +119,7 @@ impl Dovecot {
             lmtp,
             routing,
             switches_user: false,
-            overrides: "",
+            overrides: String::new(),
         })
     }
 
@@ -171,7 +171,7 @@ fn site(settings: &Settings) -> String {
     format!(
         include_str!("../site.conf.in"),
         format = format,
-        overrides = [&routing, *overrides].join("\n"),
+        overrides = [&*routing, overrides].join("\n"),
         dir = dir.display(),
         log = dir.join("log").display(),
         address = imap.ip(),

@@ -20,10 +20,8 @@ pub struct Site {
     ports: [Port; 2],
     /// Counts the servers that have been started, to give each a directory.
     started: AtomicU32,
-    /// Whether the Dovecots that are started hibernate a session after 5 s in IDLE, and not 30.
-    /// On any file system, Dovecot 2.3 misses mail that comes in the half second before that. So the time
-    /// must outlast a delivery, whose first step may wake the session.
-    pub hibernates_soon: bool,
+    /// Further lines for the configuration of the Dovecots that are started.
+    pub settings: &'static str,
     /// What it runs on.
     pub cluster: Cluster,
 }
@@ -32,13 +30,8 @@ impl Site {
     /// Makes the volume. No Dovecot runs yet.
     pub fn on(cluster: Cluster) -> Result<Self> {
         let ports = [Port::reserve()?, Port::reserve()?];
-        let site = Self {
-            dovecots: Vec::new(),
-            ports,
-            started: AtomicU32::new(0),
-            hibernates_soon: false,
-            cluster,
-        };
+        let site =
+            Self { dovecots: Vec::new(), ports, started: AtomicU32::new(0), settings: "", cluster };
         make_homes(&site.homes(1))?;
         site.cluster.emberfs(&[&"volume", &"create", &site.homes(1)])?;
         site.cluster.wait_until_healthy()?;
@@ -77,11 +70,7 @@ impl Site {
                 switches_user: !routed,
                 // Until one worker has ended well, the master takes deaths for a broken set-up and
                 // backs off for up to a minute. On a real site one has; here the first visit ends one.
-                overrides: if self.hibernates_soon {
-                    "service lmtp {\n  service_count = 1\n}\nimap_hibernate_timeout = 5s"
-                } else {
-                    "service lmtp {\n  service_count = 1\n}"
-                },
+                overrides: format!("service lmtp {{\n  service_count = 1\n}}\n{}", self.settings),
             })?);
         }
         Ok(())

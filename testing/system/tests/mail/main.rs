@@ -75,7 +75,9 @@ fn a_client_in_idle_hears_of_mail_in_an_mdbox_whoever_delivered_it() {
 /// Mail comes for hibernated clients, also after a takeover and a reload.
 fn check_hibernation(format: Format) {
     let mut site = Site::on(cluster().start().unwrap()).unwrap();
-    site.hibernates_soon = true;
+    // On any file system, Dovecot 2.3 misses mail that comes in the half second before it hibernates. So the time
+    // must outlast a delivery, whose first step may wake the session.
+    site.settings = "imap_hibernate_timeout = 5s";
     site.start_dovecots(format, [Way::Library, Way::Library, Way::Mount], false).unwrap();
     let mut clients = [2, 3].map(|node| Imap::open(site.dovecot(node).imap, "ada").unwrap());
     for client in &mut clients {
@@ -163,4 +165,19 @@ fn the_benchmark_reports_both_formats_and_both_ways_beside_the_local_disk() {
     let output = std::process::Command::new(*EMBERFS).args(brief).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     assert_eq!(String::from_utf8_lossy(&output.stdout).lines().count(), 2 + 2 * 3);
+}
+
+#[test]
+fn a_users_quota_counts_what_every_server_has_delivered() {
+    let mut site = Site::on(cluster().start().unwrap()).unwrap();
+    site.settings = concat!(
+        include_str!("../../../../examples/dovecot/quota.conf"),
+        "plugin {\n  quota_rule = *:messages=3\n}"
+    );
+    site.start_dovecots(Format::Maildir, [Way::Library, Way::Mount, Way::Library], false).unwrap();
+    (1..=3).for_each(|node| deliver(&site, node, "ada", Message(node.into())));
+    let refusal = Sender::lmtp(site.dovecot(1).lmtp).unwrap().deliver("ada", Message(4));
+    assert!(format!("{refusal:?}").contains("452 4.2.2"), "{refusal:?}");
+    deliver(&site, 1, "bob", Message(5));
+    assert_eq!(inbox(&site, 2, "ada").len(), 3);
 }
