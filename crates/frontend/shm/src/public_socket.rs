@@ -6,7 +6,7 @@
 //! Since Linux 6.16 a socket can refuse descriptors. On an older kernel two rules give the same protection
 //! (`journal/linux-6.12.md`):
 //! - A message that carries a descriptor is never read. A peek tells, and ends the connection.
-//! - A socket that may hold one has an [`Anchor`], so that the kernel closes it, and none of our threads.
+//! - A socket that may hold one has an *anchor*, so that the kernel closes it, and none of our threads.
 
 use std::fs::{self, Permissions};
 use std::io::{self, IoSliceMut, Read, Write};
