@@ -16,6 +16,7 @@ use emberfs_backup::BackupId;
 const UNIX_TIME_MIN: i64 = 1_000_000_000;
 /// Nor was one that lies further ahead than this, such as 2701311400.
 const UNIX_TIME_LEAD_MAX: TimeDelta = TimeDelta::days(1);
+const NAME_FORMAT: &str = "%Y%m%dT%H%M%S%.3fZ";
 const FORMS: &str = "write a time such as 2027-01-31T14:00:00Z, \"2027-01-31 14:00\", \"yesterday 14:00\" or \"2h ago\"";
 
 /// The moment as of which to restore.
@@ -48,6 +49,16 @@ pub fn without_zone(text: &str) -> Option<String> {
     named_day(text).map(start_of).or_else(|| local(text.trim()))?.ok().map(exact)
 }
 
+/// A time as the name of a directory. It has no colon, which Dovecot and `rsync` would take for a separator.
+pub fn name(time: DateTime<Utc>) -> String {
+    time.format(NAME_FORMAT).to_string()
+}
+
+pub fn from_name(text: &str) -> Option<DateTime<Utc>> {
+    let time = NaiveDateTime::parse_from_str(text, NAME_FORMAT).ok()?.and_utc();
+    (name(time) == text).then_some(time)
+}
+
 fn exact(time: DateTime<Utc>) -> String {
     time.to_rfc3339_opts(SecondsFormat::AutoSi, true)
 }
@@ -55,7 +66,8 @@ fn exact(time: DateTime<Utc>) -> String {
 fn parse_time(text: &str) -> Result<DateTime<Utc>, String> {
     let text = text.trim();
     let id = || text.parse().ok().map(BackupId::time);
-    let time = with_offset(text).or_else(id).map(Ok).or_else(|| local(text));
+    let time =
+        with_offset(text).or_else(id).or_else(|| from_name(text)).map(Ok).or_else(|| local(text));
     let time = time.or_else(|| since_1970(text)).or_else(|| ago(text).map(Ok)).ok_or(FORMS)??;
     // Midnight of 1970-01-01 is still 1969 in UTC for half of the zones.
     if time.year() < 1969 {

@@ -2,6 +2,7 @@
 
 mod inherit;
 mod inspect;
+mod mount;
 mod ownership;
 mod restore;
 mod run;
@@ -76,6 +77,11 @@ enum Command {
     /// below it are created again. DIR contains a file named EMBERFS-RESTORE-INCOMPLETE until the
     /// restore is complete.
     Restore(restore::Restore),
+    /// Show the backups of a path as read-only directories, until DIR is unmounted
+    ///
+    /// DIR gets a directory for each backup of PATH, named by its time in UTC, and a link `latest`. Each
+    /// holds what a restore with that name as --at would give. Whatever is damaged gives an input/output error.
+    Mount(mount::Mount),
 }
 
 pub fn run(Arguments { command, location, json }: Arguments) -> Result<()> {
@@ -86,6 +92,7 @@ pub fn run(Arguments { command, location, json }: Arguments) -> Result<()> {
         Command::List(selection) => inspect::list(&open()?, &selection, json),
         Command::Verify(selection) => inspect::verify(&open()?, &location, &selection, json),
         Command::Prune(prune) => prune.run(&open()?, &location, json),
+        Command::Mount(mount) => mount.run(open()?, json),
         Command::Restore(restore) => restore.run(&open()?, json),
     }
 }

@@ -30,6 +30,7 @@
 #![forbid(unsafe_code)]
 
 mod backup;
+mod browse;
 mod catalog;
 mod check;
 mod conditional_write;
@@ -55,10 +56,12 @@ mod upkeep_tests;
 mod verify;
 
 pub use backup::{BackupOptions, Progress};
+pub use browse::{Contents, History, Item};
 pub use check::{CheckOptions, Checked, Latest, Turn};
 pub use crypto::Secret;
 pub use erasures::{Erasure, Remains};
 pub use error::{Error, Result};
+pub use index::Attributes;
 pub use manifest::{Addenda, BackupId, Member, Origin, Summary, date, in_run};
 pub use prune::Pruned;
 pub use repository::{Access, Repository};

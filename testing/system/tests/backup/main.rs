@@ -8,6 +8,7 @@ mod erase;
 mod erased_removals;
 mod erasing_shared;
 mod markers;
+mod mounting;
 mod moved_links;
 mod orders;
 mod publishing;

@@ -8,6 +8,7 @@ use emberfs_harness::{Cluster, wait_for};
 use emberfs_mail::{Format, Imap, Message, Site, Way};
 use emberfs_system::EMBERFS;
 
+use crate::mounting::Mounted;
 use crate::trash::shell;
 use crate::tree::describe;
 use crate::{Repo, builder, expect_failure, healthy};
@@ -50,9 +51,15 @@ fn dovecot_shows_expunged_mail_and_each_deleted_folder_again() {
     site.start_dovecots(Format::Maildir, [Way::Library; 3], false).unwrap();
     let (homes, dir, aside) = (site.homes(1), site.dovecot_dir(1), site.homes(1).join("aside"));
     let inside = Path::new("/").join(homes.strip_prefix(site.cluster.mount(1)).unwrap());
-    let paths =
-        [("/mnt/emberfs/mail/03", &*homes), ("/mail/03", &inside), ("/var/tmp/ada", &aside)];
-    let [undelete, resync, unflag, list, restore, import] =
+    let (history, view) = (dir.join("history"), dir.join("view"));
+    let paths = [
+        ("/mnt/emberfs/mail/03", &*homes),
+        ("/mail/03", &inside),
+        ("/var/tmp/ada-view", &view),
+        ("/var/tmp/ada", &aside),
+        ("/mnt/history", &history),
+    ];
+    let [undelete, resync, unflag, list, restore, import, mount, overlay, import_mounted] =
         commands("A user has lost mail", &paths);
     site.cluster.emberfs(&[&"volume", &"set", &homes, &"--keep-deleted=1d"]).unwrap();
     let mut imap = Imap::open(site.dovecot(1).imap, "ada").unwrap();
@@ -83,6 +90,20 @@ fn dovecot_shows_expunged_mail_and_each_deleted_folder_again() {
     on_node(restore.replace("2027-01-31 14:00", "0s ago"));
     shell(&dir, &import);
     assert_eq!(["mailbox Restored.A", "mailbox Restored.B"].map(count), [1, 2]);
+
+    let mount = format!("exec {} --config config.toml", mount.trim_end_matches('&'));
+    let _mounted = Mounted::by(
+        Command::new("sh").args(["-c", &mount]).current_dir(site.cluster.node_dir(1)),
+        &history,
+    );
+    let import = format!("({overlay}) && {import_mounted}");
+    let imported =
+        Command::new("unshare").args(["-m", "sh", "-c", &import]).current_dir(&dir).status();
+    assert!(imported.unwrap().success());
+    assert_eq!(
+        ["mailbox Earlier.A", "mailbox Earlier.B", "mailbox Earlier.INBOX"].map(count),
+        [1, 2, 4]
+    );
 }
 
 #[test]

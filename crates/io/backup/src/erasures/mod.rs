@@ -122,6 +122,9 @@ pub struct Erased<'a> {
 impl Erased<'_> {
     /// Whether the backup's `path`, or a directory above it, has been erased.
     pub fn covers(&self, path: &[u8]) -> bool {
+        if self.later.is_empty() {
+            return false;
+        }
         let prefix = self.repository.prefix(path);
         let mut ends = prefix.match_indices('/').map(|(at, _)| at).chain([prefix.len()]);
         ends.any(|end| self.later.contains(&prefix[..end]))
@@ -143,7 +146,7 @@ impl Erased<'_> {
     pub fn covers_removal(&self, path: &[u8], time: Timestamp) -> bool {
         let mut since = self.earlier.iter().filter(|record| time <= record.time);
         since.any(|record| self.repository.prefix(path).starts_with(&record.prefix))
-            || (!self.later.is_empty() && self.covers(path))
+            || self.covers(path)
     }
 
     /// The entries that lead to erased paths, in the index of the volume at `top`.

@@ -87,6 +87,7 @@ pub enum Value {
 /// What is kept of an [`Inode`]. It is a type of its own so that the format of backups does not
 /// change whenever the cluster's does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are those of an inode")]
 pub struct Attributes {
     /// The file's type and permission bits, as in `st_mode`.
     pub mode: u32,
@@ -105,18 +106,18 @@ pub struct Attributes {
 }
 
 impl Attributes {
-    pub fn new(inode: &Inode, version: Index) -> Self {
+    pub(crate) fn new(inode: &Inode, version: Index) -> Self {
         let Inode { uid, gid, links, device, size, atime, mtime, ctime, has_xattrs, .. } = *inode;
         let mode = inode.kind.mode_bits() | u32::from(inode.mode);
         Self { mode, uid, gid, links, device, size, atime, mtime, has_xattrs, ctime, version }
     }
 
-    pub fn is(&self, kind: Kind) -> bool {
+    pub(crate) fn is(&self, kind: Kind) -> bool {
         self.mode & !0o7777 == kind.mode_bits()
     }
 
     /// Whether this is the empty directory on which another volume is mounted.
-    pub fn is_mount_point(&self) -> bool {
+    pub(crate) fn is_mount_point(&self) -> bool {
         self.is(Kind::Directory) && self.device != 0
     }
 }

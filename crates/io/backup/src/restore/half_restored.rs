@@ -29,7 +29,7 @@ pub struct Unfinished {
 
 /// The half-restored directories of a backup. This reads its whole index, unless the manifest rules them out.
 pub fn half_restored_in(repository: &Repository, backup: &Summary) -> Result<BTreeSet<PathBuf>> {
-    if backup.addenda.upkeep.marked.as_ref().is_some_and(BTreeSet::is_empty) {
+    if has_no_marker(backup) {
         return Ok(BTreeSet::new());
     }
     let (index, mut files) = (repository.index(backup)?, Vec::new());
@@ -55,6 +55,10 @@ pub fn half_restored_in(repository: &Repository, backup: &Summary) -> Result<BTr
         }
     }
     Ok(found)
+}
+
+fn has_no_marker(backup: &Summary) -> bool {
+    backup.addenda.upkeep.marked.as_ref().is_some_and(BTreeSet::is_empty)
 }
 
 /// Gives `visit` each entry's directory, its name, its inode, and whether that is a directory.
@@ -85,6 +89,9 @@ pub fn above(
     path: &[Name],
     counts: impl Fn(DateTime<Utc>) -> bool,
 ) -> Result<Vec<Unfinished>> {
+    if has_no_marker(backup) {
+        return Ok(Vec::new());
+    }
     let (depth, mut found) = (top(backup).len(), Vec::new());
     for end in depth..path.len() {
         let Some((inode, _)) = resolve(index, &path[depth..end])? else { break };

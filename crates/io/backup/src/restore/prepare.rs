@@ -16,8 +16,10 @@ use super::plan::{resolve, top};
 use super::temporary::Temporaries;
 use super::tree::DISPLACED;
 use super::walk::{self, Owners};
-use super::{RestoreOptions, RestorePlan, Start, join, moved, no_backup_of_volume};
-use crate::index::Index;
+use super::{
+    RestoreOptions, RestorePlan, Start, directory_attributes, join, moved, no_backup_of_volume,
+};
+use crate::index::{Attributes, Index};
 use crate::{Error, Result, Summary};
 
 pub struct Prepared<'a> {
@@ -43,10 +45,7 @@ impl RestorePlan<'_> {
         {
             return Err(no_backup_of_volume(&join(Path::new("/"), top)));
         }
-        let outermost = self.holder().map_or(Ok(None), |backup| {
-            let index = self.repository.index(backup)?;
-            Ok(self.start(backup, &index)?.map(|start| (index, start)))
-        });
+        let outermost = self.outermost();
         let can_go_on = options.keep_going.is_some() && self.backups.len() > 1;
         let outermost = match outermost {
             Err(error) if !(can_go_on && Error::is_damage(&error)) => return Err(error),
@@ -79,8 +78,31 @@ impl RestorePlan<'_> {
         Ok(Prepared { outermost, marker, terms, owners, doubts, half_restored })
     }
 
+    /// The index of the volume that holds the path, and where the path is in it.
+    pub(super) fn outermost(&self) -> Result<Option<(Index<'_>, Start)>> {
+        let Some(backup) = self.holder() else { return Ok(None) };
+        let index = self.repository.index(backup)?;
+        Ok(self.start(backup, &index)?.map(|start| (index, start)))
+    }
+
+    /// The directories above the path. `index` is that of the backup which holds the path, if one does.
+    pub(super) fn way(&self, index: Option<&Index<'_>>) -> Result<Vec<Attributes>> {
+        let backup = if index.is_some() { self.backups.first() } else { self.backups.last() };
+        let Some(backup) = backup else { return Ok(Vec::new()) };
+        let above = backup.origin.ancestors.iter().take(self.path.len());
+        let mut way: Vec<_> = above.map(|it| directory_attributes(Some(it))).collect();
+        let inside = self.path.get(top(backup).len()..).unwrap_or_default();
+        for (index, end) in index.iter().cycle().zip(0..inside.len()) {
+            way.extend(resolve(index, &inside[..end])?.and_then(|(_, found)| found));
+        }
+        Ok(way)
+    }
+
     /// The backups' markers at and above the path, up to the first that stops the restore.
-    fn half_restored(&self, held: Option<&(Index<'_>, Start)>) -> Result<Vec<Unfinished>> {
+    pub(super) fn half_restored(
+        &self,
+        held: Option<&(Index<'_>, Start)>,
+    ) -> Result<Vec<Unfinished>> {
         let mut all = match held {
             Some((index, start)) => {
                 half_restored::in_listing(index, &start.listing, &self.whole_path())?

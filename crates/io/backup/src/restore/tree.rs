@@ -101,7 +101,7 @@ pub struct Taken<'a> {
 }
 
 impl Taken<'_> {
-    fn make_room(&self, index: &Index<'_>, listing: &mut Listing) {
+    pub fn make_room(&self, index: &Index<'_>, listing: &mut Listing) {
         let holds_files = |inode| match attributes(index, inode) {
             Ok(Some(found)) => found.size > 0,
             // The restore of the directory will meet the same failure, and report it.
