@@ -34,6 +34,10 @@ pub struct Restore {
     /// Replace files that already exist. Other files in DIR are left alone
     #[arg(long)]
     overwrite: bool,
+    /// Make DIR equal to the backup. Only what differs is written, and whatever that replaces, or the backup
+    /// lacks, is moved to a directory EMBERFS-SET-ASIDE-... in DIR
+    #[arg(long)]
+    exact: bool,
     /// Continue if a volume below PATH has no backup, and leave its directory empty
     #[arg(long)]
     allow_missing_volumes: bool,
@@ -88,6 +92,8 @@ impl Restore {
             let report = json!({
                 "backups": backups, "files": files, "bytes": bytes,
                 "downloaded_bytes": downloaded, "missing_volumes": missing.collect::<Value>(),
+                "set_aside": restored.set_aside.directories.iter().map(|it| it.to_string_lossy()).collect::<Value>(),
+                "set_aside_names": restored.set_aside.names,
                 "displaced": displaced.collect::<Value>(),
                 "maybe_moved": maybe_moved.collect::<Value>(),
                 "moves_may_be_missing_since":
@@ -120,6 +126,7 @@ impl Restore {
         let top = mount.as_ref().filter(|it| it.root == Path::new("/"));
         let options = RestoreOptions {
             overwrite: self.overwrite,
+            exact: self.exact,
             allow_missing_volumes: self.allow_missing_volumes,
             keep_going: self.keep_going.then_some(|path, error| match error {
                 Error::File(..) => eprintln!("Skipped {}", safe(error.to_string())),
@@ -175,6 +182,13 @@ impl Restore {
             eprintln!(
                 "Note: an older backup had files where a volume has since been made. They are in \
                  {}. Take what you need, and delete the rest.",
+                safe(self.into.join(path))
+            );
+        }
+        for path in &restored.set_aside.directories {
+            eprintln!(
+                "Note: what differed from the backup, or was not in it, is in {}. That includes any mail \
+                 which has arrived since. Take what you need, and delete the rest.",
                 safe(self.into.join(path))
             );
         }

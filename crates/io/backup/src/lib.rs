@@ -66,7 +66,8 @@ pub use manifest::{Addenda, BackupId, Member, Origin, Summary, date, in_run};
 pub use prune::Pruned;
 pub use repository::{Access, Repository};
 pub use restore::{
-    MaybeMoved, RestoreOptions, RestorePlan, Restored, is_left_by_restore, is_unspent_marker,
+    MaybeMoved, RestoreOptions, RestorePlan, Restored, SetAside, is_left_by_restore,
+    is_unspent_marker,
 };
 pub use retention::Retention;
 pub use verify::Verified;

@@ -7,6 +7,7 @@ mod drill;
 mod erase;
 mod erased_removals;
 mod erasing_shared;
+mod exact;
 mod markers;
 mod mounting;
 mod moved_links;

@@ -44,7 +44,13 @@ impl<'a> Files<'a> {
         let portions = files.chunks((files.len() / PORTIONS).clamp(1, PORTION_MAX));
         let threads = if self.target.is_emberfs() { CALLS_MAX } else { parallel::THREADS };
         parallel::map_on(threads, portions, |portion| {
-            let mut writer = Writer { files: self, steps: Vec::new(), bytes: 0, open: None };
+            let mut writer = Writer {
+                files: self,
+                steps: Vec::new(),
+                bytes: 0,
+                open: None,
+                complete: Vec::new(),
+            };
             portion.iter().try_for_each(|names| writer.add(names))?;
             writer.flush()
         })
@@ -55,13 +61,15 @@ impl<'a> Files<'a> {
         self.hard_links.lock().expect("nothing panics under the lock")
     }
 
-    /// Gives a complete file, which has just been made under the first of its names, the others.
-    fn link(&self, names: &[Link], attributes: &Attributes) -> Result<()> {
-        let (inode, first) = &names[0];
+    /// Gives a complete file, which has the name `first`, its others.
+    fn link(&self, (inode, first): &Link, names: &[Link], attributes: &Attributes) -> Result<()> {
         if names.len() < attributes.links as usize {
             self.hard_links().insert(*inode, first.clone());
         }
-        names[1..].iter().try_for_each(|(_, path)| self.target.link(first, path))
+        names
+            .iter()
+            .filter(|(_, path)| path != first)
+            .try_for_each(|(_, path)| self.target.link(first, path))
     }
 }
 
@@ -81,6 +89,8 @@ struct Writer<'a> {
     bytes: u64,
     /// The file that is being written, and the end of what has been.
     open: Option<(NewFile<'a>, u64)>,
+    /// The files that wait for their sync and their names.
+    complete: Vec<(NewFile<'a>, &'a [Link], Attributes)>,
 }
 
 impl<'a> Writer<'a> {
@@ -94,14 +104,18 @@ impl<'a> Writer<'a> {
                 return names.iter().try_for_each(|(_, path)| target.link(earlier, path));
             }
             let (attributes, mut rows) = open_inode(index, *inode)?;
+            for name @ (_, path) in names {
+                if target.keep_if_same(index, *inode, path, names.len())?
+                    || (attributes.is(Kind::File) && target.has_complete(path, &attributes)?)
+                {
+                    progress.bytes.fetch_add(attributes.size, Relaxed);
+                    return files.link(name, names, &attributes);
+                }
+            }
             if !attributes.is(Kind::File) {
                 let xattrs = download_xattrs(index, *inode, &attributes)?;
                 target.make_special(path, &attributes, &xattrs, &download_all(index, rows)?)?;
-                return files.link(names, &attributes);
-            }
-            if target.has_complete(path, &attributes)? {
-                progress.bytes.fetch_add(attributes.size, Relaxed);
-                return files.link(names, &attributes);
+                return files.link(&names[0], names, &attributes);
             }
             self.steps.push((names, Step::Create));
             while let Some((offset, extent)) = next_extent(&mut rows)? {
@@ -137,8 +151,33 @@ impl<'a> Writer<'a> {
                 // If the restore has been fenced, this may be the only call that says so.
                 target.or_skip(&names[0].1, self.discard())?;
             }
+            if self.complete.len() >= target.group_max() {
+                self.publish()?;
+            }
         }
         progress.bytes.fetch_add(mem::take(&mut self.bytes), Relaxed);
+        self.publish()
+    }
+
+    /// Syncs the complete files, and only then names them. The first sync commits the whole group, so the
+    /// others need not wait.
+    fn publish(&mut self) -> Result<()> {
+        let (files, target) = (self.files, self.files.target);
+        let sync = |(new, ..): &mut (NewFile<'_>, _, _)| new.sync().map_err(target.error(new.path));
+        let mut outcomes: Vec<_> = self.complete.iter_mut().map(sync).collect();
+        while let Some(((new, names, attributes), synced)) = self.complete.pop().zip(outcomes.pop())
+        {
+            match synced.and_then(|()| target.publish(&new)) {
+                Ok(()) => {
+                    _ = target.or_skip(new.path, files.link(&names[0], names, &attributes))?;
+                }
+                failed => {
+                    let discarded = target.discard(&new);
+                    target.or_skip(new.path, failed)?;
+                    target.or_skip(new.path, discarded)?;
+                }
+            }
+        }
         Ok(())
     }
 
@@ -161,9 +200,7 @@ impl<'a> Writer<'a> {
                 target
                     .finish_new_file(&new.file, &attributes, &xattrs)
                     .map_err(target.error(path))?;
-                target.publish(new)?;
-                self.open = None;
-                self.files.link(names, &attributes)?;
+                self.complete.extend(self.open.take().map(|(new, _)| (new, names, attributes)));
             }
             // The file has been skipped.
             (_, None) => {}
@@ -179,5 +216,8 @@ impl<'a> Writer<'a> {
 impl Drop for Writer<'_> {
     fn drop(&mut self) {
         _ = self.discard();
+        for (new, ..) in &self.complete {
+            _ = self.files.target.discard(new);
+        }
     }
 }

@@ -223,7 +223,7 @@ fn shared_target(
         return Ok(None);
     }
     let dir = File::open(top).map_err(Error::file(top))?.into();
-    let options = RestoreOptions { overwrite: true, ..options };
+    let options = RestoreOptions { overwrite: true, exact: false, ..options };
     let mut target =
         Target::new(top, dir, Temporaries::beside_others(), options)?.skipping_quietly()?;
     target.keep_complete_files();

@@ -73,9 +73,28 @@ impl RestorePlan<'_> {
         let below = self.backups.iter().map(|backup| self.relative(&top(backup)));
         names.extend(below.filter_map(|path| path.iter().next().map(PathBuf::from)));
         let marker = Marker::find(into, &whole, |name| names.contains(name))?;
-        let terms = self.terms(into, &marker, &names, options)?;
+        let mut terms = self.terms(into, &marker, &names, options)?;
+        if options.exact {
+            self.expect_no_repository_near(into)?;
+            terms.found_other_names &= !held.is_some_and(|(_, start)| start.is_directory);
+        }
         let owners = self.owners(held.map(|(index, _)| index))?;
         Ok(Prepared { outermost, marker, terms, owners, doubts, half_restored })
+    }
+
+    /// An exact restore there would set aside the backups that it reads, or the whole machine.
+    fn expect_no_repository_near(&self, into: &Path) -> Result<()> {
+        let Ok(into) = into.canonicalize() else { return Ok(()) };
+        let repository = self.repository.storage.directory().and_then(|it| it.canonicalize().ok());
+        if into == Path::new("/")
+            || repository.is_some_and(|it| it.starts_with(&into) || into.starts_with(it))
+        {
+            let into = into.display();
+            return Err(Error::Refused(format!(
+                "--exact would set aside all else in {into}, which holds the system or the repository"
+            )));
+        }
+        Ok(())
     }
 
     /// The index of the volume that holds the path, and where the path is in it.
@@ -146,7 +165,8 @@ impl RestorePlan<'_> {
         names: &BTreeSet<PathBuf>,
         options: RestoreOptions<'_>,
     ) -> Result<Terms> {
-        let (overwrites, is_in_place) = (options.overwrite, options.create_volumes.is_some());
+        let (overwrites, is_in_place) =
+            (options.overwrite || options.exact, options.create_volumes.is_some());
         let (earlier, is_resumed) = (marker.terms()?, marker.exists());
         if let Some(Terms { choice, .. }) = &earlier
             && choice.backups != self.choice.backups

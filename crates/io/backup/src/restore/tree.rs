@@ -49,6 +49,23 @@ impl Listing {
         target.or_skip(path, outcome).map(drop)
     }
 
+    /// In an exact restore, sets aside the directory's other names, if this is known to have all the right ones.
+    fn set_aside_others(
+        &self,
+        target: &Target,
+        dir: &Path,
+        volumes: &BTreeSet<PathBuf>,
+    ) -> Result<()> {
+        if target.exact.is_none()
+            || self.incomplete.is_some()
+            || self.attributes.is_some_and(|it| it.is_mount_point())
+        {
+            return Ok(());
+        }
+        let wanted = self.directories.iter().chain(&self.files).map(|(_, path)| &**path).collect();
+        target.or_skip(dir, target.set_aside_others(dir, &wanted, volumes)).map(drop)
+    }
+
     /// Fails if the directory, which has this path in the file system, was half restored. It then leaves
     /// out that restore's marker, which would have the next restore here read old backups.
     pub fn expect_finished(
@@ -139,6 +156,8 @@ pub struct Tree<'a> {
     /// The path that the target stands for, if the tree must be whole, and the restore's backups.
     whole_path: Option<(PathBuf, &'a Choice)>,
     omits_leftovers: bool,
+    /// The listing's directory and the volumes' tops, if an exact restore is to leave nothing else there.
+    alone: Option<(&'a Path, &'a BTreeSet<PathBuf>)>,
     waiting_files: Vec<Link>,
     /// Directories get their attributes once all that they hold exists, and in groups that come
     /// after the groups below them.
@@ -163,6 +182,7 @@ impl<'a> Tree<'a> {
             taken,
             whole_path: None,
             omits_leftovers: false,
+            alone: None,
             waiting_files,
             waiting_directories,
             waiting,
@@ -186,9 +206,17 @@ impl<'a> Tree<'a> {
         Self { whole_path: Some((path, choice)), ..self }
     }
 
+    /// Has an exact restore set aside all other names at or below `dir`, except in these volumes.
+    pub const fn alone_in(mut self, dir: &'a Path, volumes: &'a BTreeSet<PathBuf>) -> Self {
+        self.alone = Some((dir, volumes));
+        self
+    }
+
     /// Restores all that a listing names. Its own directory exists, and is left to the caller.
     pub fn restore(mut self, mut listing: Listing) -> Result<()> {
         self.taken.inspect(|it| it.make_room(self.index, &mut listing));
+        self.alone
+            .map_or(Ok(()), |(dir, volumes)| listing.set_aside_others(self.target, dir, volumes))?;
         self.waiting_files = listing.files;
         self.descend(listing.directories)?;
         self.flush()
@@ -213,21 +241,31 @@ impl<'a> Tree<'a> {
                     target
                         .or_skip(path, listing.expect_finished(index, target, &whole.join(path)))?;
                 }
-                if !target.make_directory(path)?
-                    && let Some(kept) = listing.attributes.filter(|it| !it.is_mount_point())
+                let is_new = target.make_directory(path)?;
+                if !is_new && let Some(kept) = listing.attributes.filter(|it| !it.is_mount_point())
                 {
                     target.restrict(path, &kept)?;
                     if let Some((whole, choice)) = whole_path {
                         marker::take_over(target, path, &whole.join(path), choice)?;
                     }
                 }
-                Ok(listing)
+                Ok((listing, is_new))
             };
-            let listings = parallel::map(group, |it| target.or_skip(&it.1, enter(it)))?;
+            let mut listings = parallel::map(group, |it| target.or_skip(&it.1, enter(it)))?;
+            for (listing, _) in listings.iter_mut().flatten() {
+                self.taken.inspect(|it| it.make_room(index, listing));
+            }
+            if let Some((_, volumes)) = self.alone.filter(|_| target.exact.is_some()) {
+                parallel::map(group.iter().zip(&listings), |((_, path), listing)| match listing {
+                    Some((listing, false)) if !volumes.contains(path) => {
+                        listing.set_aside_others(target, path, volumes)
+                    }
+                    _ => Ok(()),
+                })?;
+            }
             let (mut below, mut made) = (Vec::new(), Vec::new());
             for (link @ (_, path), listing) in group.iter().zip(listings) {
-                let Some(mut listing) = listing else { continue };
-                self.taken.inspect(|it| it.make_room(index, &mut listing));
+                let Some((listing, _)) = listing else { continue };
                 match listing.attributes {
                     Some(attributes) if attributes.is_mount_point() => (self.mount_point)(path)?,
                     attributes => made.extend(attributes.map(|it| (link.clone(), it))),

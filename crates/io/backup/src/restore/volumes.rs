@@ -71,7 +71,7 @@ impl Volumes<'_> {
     pub fn restore(
         &self,
         index: &Index<'_>,
-        Start { backup, path, inode, mut listing, .. }: Start,
+        Start { backup, path, inode, mut listing, is_directory, .. }: Start,
     ) -> Result<Filled> {
         let (missing, displaced) = (RefCell::new(Vec::new()), RefCell::new(Vec::new()));
         let mount_point = |path: &Path| {
@@ -97,11 +97,13 @@ impl Volumes<'_> {
         if let Some(kept) = attributes.filter(|_| !self.has_other_names || path != Path::new("")) {
             self.target.restrict(&path, &kept)?;
         }
-        let taken = Taken { tops: self.tops, backup, displaced: &displaced };
-        Tree::new(index, self.target, self.progress, &mount_point)
+        let (taken, volumes) =
+            (Taken { tops: self.tops, backup, displaced: &displaced }, self.tops | self.unsaved);
+        let tree = Tree::new(index, self.target, self.progress, &mount_point)
             .beside(taken)
-            .standing_for(self.plan.whole_path(), &self.plan.choice)
-            .restore(listing)?;
+            .standing_for(self.plan.whole_path(), &self.plan.choice);
+        // A single file leaves the rest of its directory alone.
+        if is_directory { tree.alone_in(&path, &volumes) } else { tree }.restore(listing)?;
         if let Some(attributes) = attributes {
             tops.insert(path, (attributes, download_xattrs(index, inode, &attributes)?));
         }

@@ -2,7 +2,7 @@
 //!
 //! No request waits for ever: each has a deadline, and can be cancelled while it waits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::ops::Range;
 use std::pin::pin;
@@ -145,6 +145,11 @@ impl Storage {
             #[cfg(test)]
             faulty: Vec::new(),
         })
+    }
+
+    /// The repository's directory, unless it is in S3.
+    pub fn directory(&self) -> Option<&std::path::Path> {
+        (!self.url.contains("://")).then(|| self.url.as_ref())
     }
 
     pub fn set_cancel(&mut self, cancel: Cancel) {
@@ -488,12 +493,14 @@ fn s3(
     retry_timeout: Duration,
 ) -> object_store::Result<Box<dyn ObjectStore>> {
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
-    let mut builder = AmazonS3Builder::new();
-    for (name, value) in variables {
-        if let Some(key) = setting(name) {
-            builder = builder.with_config(key, value);
-        }
-    }
+    let settings = variables.iter().filter_map(|(name, value)| Some((setting(name)?, &**value)));
+    // A bucket with Object Lock refuses an upload without a checksum.
+    let mut settings: HashMap<_, _> =
+        [(AmazonS3ConfigKey::Checksum, "sha256")].into_iter().chain(settings).collect();
+    settings.retain(|&key, &mut value| (key, value) != (AmazonS3ConfigKey::Checksum, "none"));
+    let mut builder = settings
+        .into_iter()
+        .fold(AmazonS3Builder::new(), |it, (key, value)| it.with_config(key, value));
     // An endpoint that says http:// is consent enough, as it is for Amazon's own tools.
     let is_plain = |(name, value): (&String, &String)| {
         name.starts_with("AWS_ENDPOINT") && value.starts_with("http://")
