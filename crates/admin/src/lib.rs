@@ -28,7 +28,7 @@ pub use emberfs_journal::FlushMethod;
 pub use emberfs_rocks::{Difference, ERASURE_DAYS, Scrub, ScrubResult};
 pub use protocol::{
     DAEMON_SOCKET, FAULTS_FILE, Fault, Outcome, Request, Response, SUPERVISOR_SOCKET, TIMEOUT,
-    Verdict, line,
+    TRASH_CALLS_MAX, Verdict, line,
 };
 pub use status::{PeerStatus, Protections, Protocol, Rebuilds, Status, Unapplied};
 pub use units::{parse_duration, parse_mebibytes, parse_milliseconds, parse_seconds, parse_size};

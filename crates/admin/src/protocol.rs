@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use emberfs_placement::Step;
 use emberfs_rocks::ScrubResult;
-use emberfs_types::{AdminOp, Answer, FileId, NodeId, Placement, Version, VolumeId};
+use emberfs_types::{
+    AdminOp, Answer, FileId, InodeId, NodeId, Placement, TrashOp, Version, VolumeId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Busiest;
@@ -27,6 +29,8 @@ pub const SUPERVISOR_SOCKET: &str = "supervisor.sock";
 pub const FAULTS_FILE: &str = "faults.json";
 /// How long a client waits for the node's response.
 pub const TIMEOUT: Duration = Duration::from_secs(5);
+/// How many calls one request may make. An engine thread serves no mail while it plans them.
+pub const TRASH_CALLS_MAX: usize = 128;
 
 /// What can be asked of a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +105,9 @@ pub enum Request {
     ProbeMap,
     /// As [`Request::Usage`], for a page of a list.
     Page(NodeId, usage::PageQuery),
+    /// Makes up to [`TRASH_CALLS_MAX`] calls about a volume's trash at once, each in a directory. Gives
+    /// [`Response::TrashCalls`].
+    TrashCalls(VolumeId, Vec<(InodeId, TrashOp)>),
 }
 
 /// A fault to inject.
@@ -146,6 +153,8 @@ pub enum Response {
     Usage(usage::Progress),
     /// How many of the reads that [`Request::ProbeMap`] asks for have succeeded so far.
     MapReads(u64),
+    /// The answers to [`Request::TrashCalls`], in its order.
+    TrashCalls(Vec<Answer>),
 }
 
 /// A response, or the reason why the node will not give one.

@@ -14,7 +14,8 @@ use emberfs_map::Map;
 use emberfs_map::Swap;
 use emberfs_placement::{Fleet, Step, Target};
 use emberfs_types::{
-    AdminOp, Answer, FileId, Junction, JunctionStage, NodeId, Placement, Reply, ThinSeat, VolumeId,
+    AdminOp, Answer, FileId, InodeId, Junction, JunctionStage, NodeId, Placement, Reply, ThinSeat, TrashOp,
+    VolumeId,
 };
 use emberfs_types::{Member, MemberState};
 
@@ -146,6 +147,25 @@ impl Cluster {
             Response::VolumeAdmin(answer) => Ok(answer),
             other => Err(other.unexpected().into()),
         }
+    }
+
+    /// Makes many calls about a volume's trash, each in a directory. They may be carried out in any order.
+    pub fn administer_trash(
+        &self,
+        volume: VolumeId,
+        calls: &[(InodeId, TrashOp)],
+    ) -> Result<Vec<Answer>> {
+        let mut all = Vec::new();
+        for calls in calls.chunks(admin::TRASH_CALLS_MAX) {
+            match admin::ask_at(
+                &self.config.runtime_dir(),
+                &Request::TrashCalls(volume, calls.into()),
+            )? {
+                Response::TrashCalls(answers) => all.extend(answers),
+                other => return Err(other.unexpected().into()),
+            }
+        }
+        Ok(all)
     }
 
     /// Takes the record that `parent` keeps of a volume inside it to `stage`, and returns it.

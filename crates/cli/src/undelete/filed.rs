@@ -11,7 +11,9 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use emberfs_types::{InodeId, Kind, Removal};
 
-use super::{Directory, MAILDIR_STAGES, Undelete, is_too_long, list, symlink_metadata};
+use super::filling::{Directory, MAILDIR_STAGES, Undelete};
+use super::listing::list;
+use super::long_paths::{is_too_long, symlink_metadata};
 
 /// Files, each with a [folder](folder_of).
 pub type InFolders = BTreeSet<(InodeId, PathBuf)>;
@@ -28,7 +30,7 @@ pub fn is_for_deliveries(dir: &Path) -> bool {
     dir.ends_with(first) && later.iter().all(|it| symlink_metadata(&dir.with_file_name(it)).is_ok())
 }
 
-impl Undelete {
+impl Undelete<'_> {
     /// A message that has come back may have been renamed within its Maildir, and removed again. So of its
     /// removals from these directories, which have one parent, only those of its last name count. Nor does
     /// the name in `tmp` that its delivery has removed.
@@ -37,7 +39,7 @@ impl Undelete {
         directories: impl Iterator<Item = &'a Directory> + Clone,
     ) {
         let is_stage = |it: &&Directory| {
-            it.path.starts_with(&self.path)
+            self.wanted.covers(&it.path)
                 && MAILDIR_STAGES[1..].iter().any(|stage| it.path.ends_with(stage))
         };
         let numbers = |it: &'a Directory| {
@@ -66,7 +68,9 @@ impl Undelete {
         for (number, dir) in numbers {
             let all = self.removals.entry(number).or_default();
             let dropped = all.extract_if(.., |it| last[&message(it)] != it.name);
-            self.linked.extend(dropped.map(|it| dir.join(OsStr::from_bytes(it.name.as_bytes()))));
+            self.report
+                .linked
+                .extend(dropped.map(|it| dir.join(OsStr::from_bytes(it.name.as_bytes()))));
         }
     }
 

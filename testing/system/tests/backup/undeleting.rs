@@ -64,3 +64,23 @@ fn the_name_that_a_delivery_has_used_neither_comes_back_nor_stands_for_the_messa
     json_of(&mut undelete(&home));
     assert_eq!(shell(&home, files), "./new/a\n./tmp/1\n./tmp/2\n");
 }
+
+#[test]
+fn undelete_takes_many_paths_in_several_volumes_and_gives_each_user_a_shared_message() {
+    let cluster = healthy(builder());
+    let (mount, inner) = (cluster.mount(1), cluster.mount(1).join("inner"));
+    cluster.emberfs(&[&"volume", &"create", &inner]).unwrap();
+    cluster.emberfs(&[&"volume", &"set", &mount, &inner, &"--keep-deleted=1d"]).unwrap();
+    shell(
+        &mount,
+        "mkdir ada bob eve inner/cy; echo 1 >ada/1; ln ada/1 bob/1; echo 2 >eve/2; cd inner/cy; seq 300 | split -l1",
+    );
+    shell(&mount, "rm -r ada/1 eve inner/cy");
+    let others = ["bob", "inner/cy", "nobody"].map(|it| mount.join(it));
+    let report = json_of(undelete(&mount.join("ada")).args(others));
+    assert_eq!(report["restored"].as_array().unwrap().len(), 302);
+    assert_eq!(
+        shell(&mount, "ls . ada; cat inner/cy/* | wc -l"),
+        ".:\nada\nbob\ninner\n\nada:\n1\n300\n"
+    );
+}

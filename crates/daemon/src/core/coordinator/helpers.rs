@@ -111,7 +111,7 @@ fn serve(mut server: Server, coordinator: &Mailbox<Notice>) {
             // Requests are served one at a time, so that no user can pile up work. But one that needs
             // a commit or the map is set aside, and holds up no other.
             let limit = match request {
-                Request::VolumeAdmin(..) => Duration::ZERO,
+                Request::VolumeAdmin(..) | Request::TrashCalls(..) => Duration::ZERO,
                 Request::Locate(_) => LOCATE_WAIT,
                 _ => Duration::MAX,
             };

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::SyncSender;
 
 use emberfs_admin::{Outcome, Response};
-use emberfs_types::{AdminOp, Answer, Arrival, Call, CallId, Caller, FileId, Op, ProcessId};
+use emberfs_types::{
+    AdminOp, Answer, Arrival, Call, CallId, Caller, FileId, InodeId, Op, ProcessId, TrashOp,
+    VolumeId,
+};
 
 use super::Shard;
 
@@ -17,7 +20,15 @@ const OURS: u64 = 1 << 62;
 #[derive(Default)]
 pub struct VolumeAdmin {
     last: u64,
-    waiting: BTreeMap<CallId, SyncSender<Outcome>>,
+    /// By the id of each request's first call.
+    waiting: BTreeMap<CallId, Waiting>,
+}
+
+struct Waiting {
+    calls: usize,
+    answers: BTreeMap<CallId, Answer>,
+    respond: fn(Vec<Answer>) -> Response,
+    reply: SyncSender<Outcome>,
 }
 
 impl VolumeAdmin {
@@ -25,17 +36,29 @@ impl VolumeAdmin {
         id.0 / OURS == 1
     }
 
-    fn begin(&mut self, reply: SyncSender<Outcome>) -> CallId {
-        self.last += 1;
-        let id = CallId(OURS | self.last);
-        self.waiting.insert(id, reply);
-        id
+    /// Returns the id of a request's first call. Its others have the next ones.
+    fn begin(
+        &mut self,
+        calls: usize,
+        respond: fn(Vec<Answer>) -> Response,
+        reply: SyncSender<Outcome>,
+    ) -> CallId {
+        let first = CallId(OURS | (self.last + 1));
+        self.last += calls as u64;
+        self.waiting.insert(first, Waiting { answers: BTreeMap::new(), calls, respond, reply });
+        first
     }
 
-    /// Passes an answer on, and returns the call's process, which the engine is to forget.
+    /// Passes on a request's answers once it has them all. Returns the call's process, which the engine is to forget.
     pub fn finish(&mut self, id: CallId, answer: Answer) -> ProcessId {
-        let reply = self.waiting.remove(&id).expect("a call is answered once");
-        _ = reply.send(Ok(Response::VolumeAdmin(answer)));
+        let (&first, request) =
+            self.waiting.range_mut(..=id).next_back().expect("a call is answered once");
+        request.answers.insert(id, answer);
+        if request.answers.len() == request.calls
+            && let Some(Waiting { answers, respond, reply, .. }) = self.waiting.remove(&first)
+        {
+            _ = reply.send(Ok(respond(answers.into_values().collect())));
+        }
         process(id)
     }
 }
@@ -52,7 +75,23 @@ impl Shard {
         op: AdminOp,
         reply: SyncSender<Outcome>,
     ) {
-        let id = self.volume_admin.begin(reply);
+        let id = self.volume_admin.begin(1, |mut it| Response::VolumeAdmin(it.remove(0)), reply);
+        self.make_admin_call(id, file, op);
+    }
+
+    pub(in crate::core) fn administer_trash(
+        &mut self,
+        volume: VolumeId,
+        calls: Vec<(InodeId, TrashOp)>,
+        reply: SyncSender<Outcome>,
+    ) {
+        let first = self.volume_admin.begin(calls.len(), Response::TrashCalls, reply);
+        for (id, (inode, op)) in (first.0..).zip(calls) {
+            self.make_admin_call(CallId(id), FileId { volume, inode }, AdminOp::Trash(op));
+        }
+    }
+
+    fn make_admin_call(&mut self, id: CallId, file: FileId, op: AdminOp) {
         let caller = Caller { process: process(id), ..Caller::default() };
         let call =
             Call { caller, file, handle: None, op: Op::Admin(op), arrival: Arrival::Waiting };

@@ -1,0 +1,40 @@
+//! The paths that the operator has named in one volume.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use emberfs_types::{InodeId, VolumeId};
+
+use super::listing::files_below;
+
+/// Each has the files that have a name below it. A program may rename by a link and a removal, so those are not
+/// missed. But users share messages by hard links, so a name below another of the paths does not count.
+pub struct Wanted(BTreeMap<PathBuf, BTreeSet<InodeId>>);
+
+impl Wanted {
+    pub fn new(paths: &[PathBuf], volume: VolumeId) -> Result<Self> {
+        let present = |path: &PathBuf| Ok((path.clone(), files_below(path, volume)?));
+        paths.iter().map(present).collect::<Result<_>>().map(Self)
+    }
+
+    /// Whether the operator has given this very path.
+    pub fn names(&self, path: &Path) -> bool {
+        self.0.contains_key(path)
+    }
+
+    /// The innermost of the paths that is at or above this one, with its files.
+    pub fn around(&self, path: &Path) -> Option<(&PathBuf, &BTreeSet<InodeId>)> {
+        path.ancestors().find_map(|it| self.0.get_key_value(it))
+    }
+
+    pub fn covers(&self, path: &Path) -> bool {
+        self.around(path).is_some()
+    }
+
+    /// Whether a directory is wanted, or is on the way to what is.
+    pub fn concerns(&self, dir: &Path) -> bool {
+        self.covers(dir)
+            || self.0.range(dir.to_owned()..).next().is_some_and(|it| it.0.starts_with(dir))
+    }
+}
