@@ -29,6 +29,7 @@ mod fleet;
 mod fsck;
 mod heap;
 mod index;
+mod hold;
 mod keys;
 mod lab;
 mod lease_term;
@@ -120,6 +121,11 @@ enum Command {
     /// a file that still has another name below PATH is left as it is. An empty file may have been a
     /// lock, so it comes back only with its directory, or if PATH names it.
     Undelete(undelete::Arguments),
+    /// Preserve a path, as for a lawsuit
+    ///
+    /// While a path is held, `erase` refuses it, `prune` keeps the backups that have it, and the trash keeps
+    /// its removed files until a backup has them.
+    Hold(hold::Arguments),
     /// Destroy a user's files for good, in the trash and the backups too
     ///
     /// The files are gone when the command returns, and neither `undelete` nor a restore brings them
@@ -290,6 +296,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Doctor(arguments) => return Ok(doctor::run(arguments)),
         Command::Fsck(arguments) => return Ok(fsck::run(&arguments)),
         Command::Backup(arguments) => backup::run(arguments)?,
+        Command::Hold(arguments) => hold::run(arguments)?,
         Command::Undelete(arguments) => undelete::run(&arguments)?,
         Command::Erase(arguments) => erase::run(&arguments)?,
         Command::Disk(arguments) => disk::run(&arguments)?,

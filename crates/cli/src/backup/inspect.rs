@@ -199,6 +199,11 @@ impl Prune {
                 let freed = show::size(pruned.freed_bytes);
                 print(&format!("{path}: {verb} {removed} backups and {freed}, keeping {kept}."));
             }
+            if let count @ 1.. = pruned.kept_for_hold.len() {
+                eprintln!(
+                    "Note: {count} expired backups of {path} are kept for a hold. See `emberfs hold list`."
+                );
+            }
             for &id in &pruned.kept_for_check {
                 eprintln!(
                     "Note: the backup of {path} as of {} is kept until a later one has been checked \

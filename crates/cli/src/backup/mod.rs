@@ -6,7 +6,7 @@ mod mount;
 mod ownership;
 mod restore;
 mod run;
-mod saved_path;
+pub mod saved_path;
 mod unsaved;
 
 use std::path::{self, Path, PathBuf};
@@ -158,7 +158,7 @@ impl Location {
 
     /// The configuration of the node that a command without a mount speaks for, if there is one. That is this
     /// server's packaged node, or any node whose settings the command uses.
-    fn own_config(&self, uses_settings: bool) -> Option<Config> {
+    pub fn own_config(&self, uses_settings: bool) -> Option<Config> {
         let is_used = uses_settings || self.repo.is_none() || self.key_file.is_none();
         let given = self.config.clone().or_else(packaged_config);
         Config::load(&given.or_else(|| self.config_file(None).ok().filter(|_| is_used))?).ok()

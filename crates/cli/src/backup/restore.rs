@@ -3,7 +3,7 @@
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use chrono::{TimeDelta, Utc};
+use chrono::{DateTime, TimeDelta, Utc};
 use clap::Args;
 use emberfs_admin::{Config, mounts};
 use emberfs_backup::{Error, MaybeMoved, Repository, RestoreOptions, RestorePlan, Restored};
@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use super::{saved_path, summary_json, time, with_progress};
 use crate::show::safe;
-use crate::times::AsOf;
+use crate::times::{AsOf, parse_since};
 use crate::{print, show, status, volume};
 
 /// How far this machine's clock may be behind the one from which the operator has read a time.
@@ -38,6 +38,10 @@ pub struct Restore {
     /// lacks, is moved to a directory EMBERFS-SET-ASIDE-... in DIR
     #[arg(long)]
     exact: bool,
+    /// Also restore the files that were removed between this time and the backup, in a directory
+    /// EMBERFS-REMOVED-... in DIR. That includes mail which came and went between two backups
+    #[arg(long, value_name = "TIME", value_parser = parse_since)]
+    removed_since: Option<DateTime<Utc>>,
     /// Continue if a volume below PATH has no backup, and leave its directory empty
     #[arg(long)]
     allow_missing_volumes: bool,
@@ -85,17 +89,18 @@ impl Restore {
             let backups: Value = plan.backups().iter().map(summary_json).collect();
             let missing = restored.missing_volumes.iter().map(|path| path.display().to_string());
             let displaced = restored.displaced.iter().map(|path| path.display().to_string());
-            let maybe_moved = restored.maybe_moved.iter().map(|it| {
+            let found = |it: &MaybeMoved| {
                 let directory = it.directory.as_ref().map(|path| path.display().to_string());
                 json!({ "volume": it.volume, "directory": directory, "whole": it.is_whole })
-            });
+            };
             let report = json!({
                 "backups": backups, "files": files, "bytes": bytes,
                 "downloaded_bytes": downloaded, "missing_volumes": missing.collect::<Value>(),
                 "set_aside": restored.set_aside.directories.iter().map(|it| it.to_string_lossy()).collect::<Value>(),
                 "set_aside_names": restored.set_aside.names,
                 "displaced": displaced.collect::<Value>(),
-                "maybe_moved": maybe_moved.collect::<Value>(),
+                "maybe_moved": restored.maybe_moved.iter().map(found).collect::<Value>(),
+                "removed": restored.removed.iter().map(found).collect::<Value>(),
                 "moves_may_be_missing_since":
                     restored.moves_may_be_missing_since.map(|time| time.to_rfc3339()),
                 "dry_run": self.dry_run,
@@ -127,6 +132,7 @@ impl Restore {
         let options = RestoreOptions {
             overwrite: self.overwrite,
             exact: self.exact,
+            removed_since: self.removed_since,
             allow_missing_volumes: self.allow_missing_volumes,
             keep_going: self.keep_going.then_some(|path, error| match error {
                 Error::File(..) => eprintln!("Skipped {}", safe(error.to_string())),
@@ -211,6 +217,20 @@ impl Restore {
                 eprintln!(
                     "Warning: an earlier backup of {volume} could not be read in full. A file that \
                      was moved from there to a volume whose backup is older may be missing."
+                );
+            }
+        }
+        for MaybeMoved { volume, directory, is_whole } in &restored.removed {
+            if let Some(directory) = directory {
+                eprintln!(
+                    "Note: the files that were removed from {volume} are in {}.",
+                    safe(self.into.join(directory))
+                );
+            }
+            if !is_whole {
+                eprintln!(
+                    "Warning: the backups of {volume} lack some of the files that were removed since then. A backup \
+                     has been pruned, or the trash did not keep them."
                 );
             }
         }

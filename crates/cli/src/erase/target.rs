@@ -29,7 +29,7 @@ pub struct Target {
     /// The volume that holds it.
     pub placement: Placement,
     /// The path as the cluster names it.
-    inside: PathBuf,
+    pub inside: PathBuf,
     name_in_backups: String,
 }
 

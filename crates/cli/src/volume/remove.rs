@@ -22,8 +22,8 @@ use super::batch::Batch;
 use super::create::covering;
 use super::last_backup;
 use crate::cluster::{Cluster, wait_for, with_retries};
-use crate::list;
 use crate::presence::absent;
+use crate::{hold, list};
 
 /// How long the nodes that take connections have to confirm the order, and how often it is sent.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -116,6 +116,9 @@ impl Remove {
         volume: VolumeId,
     ) -> Result<(Vec<NodeId>, Option<&'a Settings>)> {
         ensure!(volume != VolumeId::ROOT, "the root volume cannot be removed");
+        if self.destroy_files || self.skip_backup {
+            hold::expect_none(&cluster.config, inside.as_ref())?;
+        }
         let entry = with_retries(|| cluster.map.read(volume))?;
         ensure!(
             entry.is_some() || self.destroy_files,

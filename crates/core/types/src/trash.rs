@@ -53,7 +53,19 @@ pub struct TrashMark {
     pub offset: u64,
 }
 
+impl TrashMark {
+    /// In place of a run, says that the volume has files under a hold. Later marks keep this number.
+    pub const HOLD: u64 = u64::MAX;
+    /// The only number that replaces [`Self::HOLD`].
+    pub const RELEASE: u64 = u64::MAX - 1;
+}
+
 impl Trash {
+    /// Whether removed files wait for their backup however long that takes.
+    pub fn is_held(&self) -> bool {
+        self.mark.is_some_and(|mark| mark.run == TrashMark::HOLD)
+    }
+
     /// Whether removals are logged.
     pub fn is_on(&self, now: Timestamp) -> bool {
         self.retention_s > 0 || self.awaits_backup(now)
@@ -62,14 +74,15 @@ impl Trash {
     /// Whether a removal may be purged.
     pub fn has_expired(&self, removal: &Removal, now: Timestamp) -> bool {
         let (offset, age) = (removal.span.start, age(removal.time, now));
-        let is_awaited =
-            offset >= self.saved_tail && self.awaits_backup(now) && age < BACKUP_WAIT_S;
+        let is_awaited = offset >= self.saved_tail
+            && self.awaits_backup(now)
+            && (age < BACKUP_WAIT_S || self.is_held());
         let is_retained = self.retention_s > 0 && age <= self.retention_s;
         offset < self.shed_to || !(is_awaited || is_retained)
     }
 
     fn awaits_backup(&self, now: Timestamp) -> bool {
-        self.mark.is_some_and(|mark| age(mark.time, now) < BACKUP_WAIT_S)
+        self.is_held() || self.mark.is_some_and(|mark| age(mark.time, now) < BACKUP_WAIT_S)
     }
 }
 
@@ -159,4 +172,18 @@ pub enum TrashOp {
 /// The number by which a volume remembers an erased path, so that it need not keep the user's name.
 pub fn erasure_tag(path: &[u8]) -> u64 {
     SipHasher13::new().hash(path)
+}
+
+#[test]
+fn under_a_hold_a_removed_file_waits_for_its_backup_without_limit() {
+    let (time, name) = (Timestamp::default(), Name::new(b"mail").unwrap());
+    let (dir, inode, later) = (InodeId::ROOT, InodeId(7), Timestamp { seconds: 1 << 30, nanos: 0 });
+    let removal = Removal { span: 0..9, time, dir, inode, kind: Kind::File, is_empty: false, name };
+    let has_expired = |run, saved_tail| {
+        let mark = Some(TrashMark { run, time, offset: 0 });
+        Trash { mark, saved_tail, ..Trash::default() }.has_expired(&removal, later)
+    };
+    assert!(
+        has_expired(1, 0) && !has_expired(TrashMark::HOLD, 0) && has_expired(TrashMark::HOLD, 9)
+    );
 }

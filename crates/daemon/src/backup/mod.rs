@@ -63,8 +63,8 @@ impl Context {
         _ = admin::ask_at(&self.config.runtime_dir(), &request);
     }
 
-    /// Release 0.5 has no check, and its `prune` does not know which backups have been checked.
-    fn has_quick_backups(&self) -> bool {
+    /// Whether release 0.5 can no longer run. It has no check, and knows neither holds nor which backups have been checked.
+    fn is_finalized(&self) -> bool {
         self.node_status().is_some_and(|status| status.protocol.in_use >= Version::V5)
     }
 

@@ -59,7 +59,7 @@ pub fn check(context: &Context, settings: &Settings) {
         let Ok(Some(Turn { latest: Latest { id, node, checked }, has_read })) = turn else {
             continue;
         };
-        if context.has_quick_backups() {
+        if context.is_finalized() {
             for &copy in &placement.copies {
                 context.send(copy, Message::Checked(*volume, settings.repo.clone(), id, checked));
             }

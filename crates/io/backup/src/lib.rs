@@ -1,6 +1,6 @@
 //! Backups of volumes in object storage, and restores from them.
 //!
-//! A backup is one volume at one committed position. All objects but the owner, the checks and the catalogs are immutable:
+//! A backup is one volume at one committed position. All objects but the owner, the checks, the holds and the catalogs are immutable:
 //!
 //! ```text
 //! config                       the format, and what is needed to check a key
@@ -11,6 +11,7 @@
 //! locks/VOLUME/BACKUP_PARENT   a backup that is running
 //! checks/VOLUME                when each pack and table was last read, and which were damaged
 //! erasures/VOLUME/PATH/TIME_…  a path that no restore may take from earlier backups
+//! holds                        the paths whose backups must be kept
 //! clusters/NAME                which migrated cluster has this name
 //! catalogs/VOLUME              names the backups and locks, in case a listing lacks one
 //! catalogs/volumes             names the volumes, likewise
@@ -37,8 +38,10 @@ mod conditional_write;
 mod crypto;
 mod erasures;
 mod error;
+mod holds;
 mod index;
 mod manifest;
+mod mutable;
 mod names;
 mod namesakes;
 mod owner;
@@ -61,6 +64,7 @@ pub use check::{CheckOptions, Checked, Latest, Turn};
 pub use crypto::Secret;
 pub use erasures::{Erasure, Remains};
 pub use error::{Error, Result};
+pub use holds::Holds;
 pub use index::Attributes;
 pub use manifest::{Addenda, BackupId, Member, Origin, Summary, date, in_run};
 pub use prune::Pruned;

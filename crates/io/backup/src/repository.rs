@@ -404,5 +404,6 @@ fn golden() {
         .postcard::<emberfs_types::Removal>("removal")
         .postcard::<crate::manifest::Upkeep>("upkeep")
         .postcard::<crate::check::Ledger>("ledger")
+        .postcard::<crate::Holds>("holds")
         .check();
 }

@@ -8,6 +8,7 @@ mod erase;
 mod erased_removals;
 mod erasing_shared;
 mod exact;
+mod holding;
 mod markers;
 mod mounting;
 mod moved_links;

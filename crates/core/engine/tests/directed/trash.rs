@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    AdminOp, Answer, Errno, FileId, Name, Op, Reply, SpaceLevel, Trash, TrashOp, Usage,
+    AdminOp, Answer, Errno, FileId, Name, Op, Reply, SpaceLevel, Trash, TrashMark, TrashOp, Usage,
 };
 
 use crate::rig::{A, B, D, Open, Rig, write};
@@ -46,6 +46,17 @@ fn a_volume_without_backups_or_retention_has_no_trash() {
     let rig = &mut Rig::new();
     let (root, _) = expunge_after(rig, TrashOp::Retain(0));
     assert_eq!(report(rig, root), None);
+}
+
+#[test]
+fn a_hold_outlasts_the_marks_of_backups_and_a_handover() {
+    let rig = &mut Rig::new();
+    let (root, _) = expunge_after(rig, TrashOp::AwaitBackup(TrashMark::HOLD));
+    rig.hand_over(A, B);
+    for (run, is_held) in [(1, true), (TrashMark::RELEASE, false), (2, false)] {
+        tell(rig, root, TrashOp::AwaitBackup(run)).unwrap();
+        assert_eq!(report(rig, root).unwrap().is_held(), is_held);
+    }
 }
 
 #[test]

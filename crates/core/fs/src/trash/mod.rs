@@ -71,6 +71,11 @@ impl<A: SharedArea> Transaction<'_, A> {
             TrashOp::Retain(retention_s) => Some(Trash { retention_s, ..self.turn_trash_on()? }),
             TrashOp::AwaitBackup(run) => {
                 let mut trash = self.turn_trash_on()?;
+                let run = if trash.is_held() && run != TrashMark::RELEASE {
+                    TrashMark::HOLD
+                } else {
+                    run
+                };
                 let mark = TrashMark { run, time: self.context.now, offset: trash.tail };
                 if trash.mark.replace(mark).is_none() {
                     (trash.saved_tail, trash.saved_gaps) = (trash.tail, trash.gaps);

@@ -223,7 +223,8 @@ impl<'a> History<'a> {
         let find = || {
             let manifest = volume.manifest(id)?;
             let index = Index::for_lookups(volume.clone(), manifest.runs);
-            Ok(has_path(&index, &manifest.summary, &self.path)?.then_some(manifest.summary))
+            let has_it = has_path(&index, &manifest.summary, &self.path)? == Some(true);
+            Ok(has_it.then_some(manifest.summary))
         };
         match self.has_path.get_or_insert_with::<_, Error>(&id, find) {
             Ok(Some(backup)) => Ok(!Sources::is_erased(self, &backup, &self.path)?),

@@ -2,25 +2,16 @@
 //!
 //! A read is dated by the newest backup that existed when it began, so no clocks are compared. The ledger can
 //! be made again by reading, so a lost or damaged one counts as empty.
-//!
-//! ```text
-//! ┌─────────────────────┬─────────────────────────────────────────────────────────┐
-//! │ salt: 64 hex digits │ the ledger, sealed with the key of `checks/VOLUME/SALT` │
-//! └─────────────────────┴─────────────────────────────────────────────────────────┘
-//! ```
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Checked, Findings};
-use crate::crypto::{self, Cipher};
+use crate::Result;
 use crate::manifest::{BackupId, Manifest, ObjectId};
+use crate::mutable::Mutable;
 use crate::repository::VolumeStore;
-use crate::storage::{WRITES_MAX, back_off};
-use crate::{Error, Result};
-
-const SALT_LEN: usize = 64;
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ledger {
@@ -35,6 +26,10 @@ pub struct Ledger {
 struct Read {
     after: BackupId,
     is_sound: bool,
+}
+
+impl Mutable for Ledger {
+    const IS_EXPENDABLE: bool = true;
 }
 
 impl Ledger {
@@ -88,36 +83,11 @@ impl Ledger {
 
 impl VolumeStore<'_> {
     pub fn ledger(&self) -> Result<Ledger> {
-        match self.storage().get(&self.ledger_name()) {
-            Err(error) if error.is_unusable() => Ok(Ledger::default()),
-            Err(Error::Storage { is_denied: true, .. }) => Ok(Ledger::default()),
-            bytes => Ok(self.open_ledger(&bytes?)),
-        }
+        self.repository.read_mutable(&self.ledger_name())
     }
 
-    /// Changes the ledger as it is in the repository, and returns the result. Any number of writers may do so at once.
     pub fn update_ledger(&self, change: impl Fn(&mut Ledger)) -> Result<Ledger> {
-        let (storage, name) = (self.storage(), self.ledger_name());
-        for attempt in 1..=WRITES_MAX {
-            let (seen, is_faulty) = match storage.get_for_update(&name) {
-                Err(Error::Missing(_)) => (None, false),
-                Err(Error::Faulty(_)) => (None, true),
-                seen => (Some(seen?), false),
-            };
-            let stored = seen.as_ref().map(|it| self.open_ledger(&it.bytes)).unwrap_or_default();
-            let mut ledger = stored.clone();
-            change(&mut ledger);
-            if is_faulty {
-                storage.put(&name, self.seal_ledger(&ledger))?;
-                // Only what can be read again counts as written.
-                storage.get(&name)?;
-            } else if ledger != stored && !storage.put_if(&name, seen, self.seal_ledger(&ledger))? {
-                back_off(attempt);
-                continue;
-            }
-            return Ok(ledger);
-        }
-        Err(Error::Unwritable(name))
+        self.repository.update_mutable(&self.ledger_name(), change)
     }
 
     /// Enters reads that began when `after` was the newest backup. Unless `all`, it enters only news of
@@ -129,26 +99,6 @@ impl VolumeStore<'_> {
             ledger.note(&news, after);
         });
         noted.map(drop)
-    }
-
-    fn seal_ledger(&self, ledger: &Ledger) -> Vec<u8> {
-        let salt = crypto::random_hex();
-        let mut bytes = salt.clone().into_bytes();
-        self.ledger_cipher(&salt).append_value(&mut bytes, ledger);
-        bytes
-    }
-
-    fn open_ledger(&self, bytes: &[u8]) -> Ledger {
-        let open = || {
-            let (salt, sealed) = bytes.split_at_checked(SALT_LEN)?;
-            self.ledger_cipher(str::from_utf8(salt).ok()?).open_value(SALT_LEN as u32, sealed).ok()
-        };
-        open().unwrap_or_default()
-    }
-
-    /// The object is written again and again, and a key must not be used for other contents.
-    fn ledger_cipher(&self, salt: &str) -> Cipher {
-        self.repository.key.cipher(format!("{}/{salt}", self.ledger_name()))
     }
 
     pub fn ledger_name(&self) -> String {

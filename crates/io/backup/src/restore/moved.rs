@@ -33,6 +33,7 @@ use crate::manifest::{BackupId, Manifest, SavedTrash, Summary, date, in_run};
 use crate::{Error, Progress, Result, parallel};
 
 pub(super) const PREFIX: &str = "EMBERFS-MAYBE-MOVED-";
+pub(super) const REMOVED: &str = "EMBERFS-REMOVED-";
 
 /// How far two primaries' clocks may differ, plus how long a write may stay on its node under a lease.
 /// It also covers the time by which a backup without a trash is dated later than its snapshot.
@@ -143,6 +144,36 @@ impl RestorePlan<'_> {
             gaps.extend(gap);
         }
         Ok((all, gaps.into_iter().min()))
+    }
+
+    /// Restores all that the backups' trash has of the path since a time. `is_whole` is false for a volume
+    /// whose backups lack some of that.
+    pub(super) fn restore_removed(
+        &self,
+        target: &Target,
+        since: DateTime<Utc>,
+        progress: &Progress,
+    ) -> Result<Vec<MaybeMoved>> {
+        let restore = |backup: &Summary| {
+            let directory = &self.relative(&top(backup)).join(format!("{REMOVED}{}", backup.id));
+            let inside = self.path.get(top(backup).len()..).unwrap_or_default();
+            let mut search = Search {
+                plan: self,
+                backup,
+                target,
+                progress,
+                directory,
+                inside,
+                writes: true,
+                has_found: false,
+                needs: Room::default(),
+            };
+            let is_whole =
+                search.trash(since - MARGIN, |_| Cutoff { mark: None, time: Some(since) })?;
+            let directory = search.has_found.then(|| directory.clone());
+            Ok(MaybeMoved { volume: backup.origin.path.clone(), directory, is_whole })
+        };
+        self.backups.iter().map(restore).collect()
     }
 
     fn has_all_of(&self, backup: &Summary) -> bool {
@@ -273,10 +304,9 @@ impl Others<'_> {
             .map(|it| it.as_of() - MARGIN)
     }
 
-    fn cutoff(&self, marks: impl Iterator<Item = TrashMark>) -> Cutoff {
+    fn cutoff(&self, mut marks: Vec<TrashMark>) -> Cutoff {
         let has_other = |run: &Vec<&Summary>| run.iter().any(|it| it.id != self.own.id);
-        let marks = marks.filter(|mark| self.runs.get(&in_run(mark.run, 0)).is_some_and(has_other));
-        let marks: Vec<_> = marks.collect();
+        marks.retain(|mark| self.runs.get(&in_run(mark.run, 0)).is_some_and(has_other));
         let mark = marks.iter().copied().min_by_key(|mark| (mark.offset, mark.time));
         Cutoff { mark, time: self.oldest(&marks) }
     }
@@ -376,7 +406,8 @@ impl Search<'_> {
         let (target, everything) = (self.target, Path::new(""));
         let others = Others { own: self.backup, by_age: &snapshots.by_age, runs: &snapshots.runs };
         let Some(oldest) = others.oldest(&[]) else { return Ok(None) };
-        let is_complete = target.or_skip(everything, self.trash(&others, oldest))?;
+        let is_complete =
+            target.or_skip(everything, self.trash(oldest, |marks| others.cutoff(marks)))?;
         if is_removed && self.writes {
             target.or_skip(everything, self.last_tree())?;
         } else if is_removed {
@@ -389,11 +420,16 @@ impl Search<'_> {
         Ok((is_removed || has_gap || leaves_out).then_some(oldest))
     }
 
-    /// Restores the removals that may have followed another snapshot. Returns whether the backups had them all.
-    fn trash(&mut self, others: &Others<'_>, oldest: DateTime<Utc>) -> Result<bool> {
+    /// Restores the removals after a cutoff, which is no earlier than `oldest`, and may depend on the backups'
+    /// marks. Returns whether the backups had them all.
+    fn trash(
+        &mut self,
+        oldest: DateTime<Utc>,
+        cutoff: impl FnOnce(Vec<TrashMark>) -> Cutoff,
+    ) -> Result<bool> {
         let backups = self.backups_since(oldest)?;
         let saved = || backups.iter().filter_map(|it| Some((it, it.addenda.trash.as_ref()?)));
-        let cutoff = others.cutoff(saved().filter_map(|(_, trash)| trash.mark));
+        let cutoff = cutoff(saved().filter_map(|(_, trash)| trash.mark).collect());
         let inside = super::join(Path::new(""), self.inside);
         for (backup, trash) in saved().filter(|(_, trash)| !trash.span.is_empty()) {
             let (target, progress) = (self.target, self.progress);

@@ -188,7 +188,10 @@ impl RestorePlan<'_> {
             |name: &OsStr| displaced.iter().any(|it| name.as_bytes().starts_with(it.as_bytes()));
         let is_left_over = |name: &OsStr| {
             Temporaries::maker_of(name).is_some()
-                || (is_resumed && name.as_bytes().starts_with(moved::PREFIX.as_bytes()))
+                || (is_resumed
+                    && [moved::PREFIX, moved::REMOVED]
+                        .iter()
+                        .any(|it| name.as_bytes().starts_with(it.as_bytes())))
         };
         let mut found_other_names = false;
         let entries = into.try_exists().and_then(|it| it.then(|| fs::read_dir(into)).transpose());

@@ -143,7 +143,9 @@ impl Target {
         };
         Temporaries::maker_of(name).is_some()
             || (marker::is_name(name) && marker::is_marker(self, path))
-            || ([PREFIX, moved::PREFIX].iter().any(|it| name.as_bytes().starts_with(it.as_bytes()))
+            || ([PREFIX, moved::PREFIX, moved::REMOVED]
+                .iter()
+                .any(|it| name.as_bytes().starts_with(it.as_bytes()))
                 && is_own(FileType::Directory))
     }
 

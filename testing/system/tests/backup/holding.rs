@@ -1,0 +1,63 @@
+//! `emberfs hold`.
+
+use std::process::Command;
+
+use emberfs_system::EMBERFS;
+
+use crate::trash::shell;
+use crate::{Arguments, Repo, builder, expect_failure, healthy, json_of};
+
+fn emberfs(arguments: Arguments) -> Command {
+    let mut command = Command::new(*EMBERFS);
+    command.args(arguments);
+    command
+}
+
+#[test]
+fn a_held_path_cannot_be_erased_and_its_backups_keep_even_mail_that_came_and_went() {
+    let (mut cluster, repo) = (healthy(builder()), Repo::in_directory());
+    repo.configure(&mut cluster, "interval_s = 0");
+    let (volume, home) = (cluster.mount(1).join("mail"), cluster.mount(1).join("mail/example/ada"));
+    cluster.emberfs(&[&"volume", &"create", &volume]).unwrap();
+    shell(
+        &volume,
+        "mkdir -p example/ada/cur example/adam; echo old >example/ada/cur/1; ln -s example alias",
+    );
+    expect_failure(&mut emberfs(&[&"hold", &"add", &volume.join("example/aad")]), "cannot hold");
+    let holds = json_of(&mut emberfs(&[&"hold", &"add", &"--json", &volume.join("alias/ada")]));
+    assert_eq!(holds[0]["path"], "/mail/example/ada");
+    assert_eq!(json_of(&mut emberfs(&[&"hold", &"list", &"--json", &cluster.mount(2)])), holds);
+
+    for path in [volume.join("example"), home.clone(), home.join("cur/1")] {
+        expect_failure(&mut emberfs(&[&"erase", &"--yes", &path]), "is held");
+        expect_failure(&mut emberfs(&[&"erase", &"--yes", &"--skip-backup", &path]), "is held");
+    }
+    expect_failure(&mut emberfs(&[&"volume", &"remove", &"--destroy-files", &volume]), "is held");
+    cluster.emberfs(&[&"erase", &"--yes", &volume.join("example/adam")]).unwrap();
+    // The volume has had neither a backup nor --keep-deleted.
+    for mail in ["first", "second"] {
+        shell(&home, &format!("echo {mail} >cur/{mail}; rm cur/{mail}"));
+        repo.run(&volume);
+    }
+    shell(&volume, "rm -r example/ada");
+    let [with_removal, ..] = [(); 3].map(|()| repo.run(&volume));
+    let kept =
+        || repo.ok(&[&"prune", &"/mail", &"--keep-last=1"])[0]["kept"].as_array().unwrap().len();
+    assert_eq!(kept(), 4);
+    let (into, at) = (repo.path("into"), with_removal["id"].as_str().unwrap());
+    repo.ok(&[
+        &"restore",
+        &"/mail/example",
+        &"--at",
+        &at,
+        &"--into",
+        &into,
+        &"--removed-since=1h ago",
+    ]);
+    assert_eq!(shell(&into, "cat EMBERFS-REMOVED-*/*/ada/cur/* | sort"), "first\nold\nsecond\n");
+
+    expect_failure(&mut emberfs(&[&"hold", &"remove", &home.join("cur")]), "no hold on");
+    cluster.emberfs(&[&"hold", &"remove", &home]).unwrap();
+    assert_eq!(kept(), 1);
+    cluster.emberfs(&[&"erase", &"--yes", &"--already-removed", &home]).unwrap();
+}
