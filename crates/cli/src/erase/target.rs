@@ -9,7 +9,7 @@ use std::{fmt, fs};
 
 use anyhow::{Context, Result, ensure};
 use emberfs_admin::mounts;
-use emberfs_backup::Erasure;
+use emberfs_backup::{Erasure, SET_ASIDE};
 use emberfs_types::{FileId, InodeId, Placement, Timestamp, TrashOp, erasure_tag};
 use rustix::fs::AtFlags;
 
@@ -64,6 +64,26 @@ impl Target {
         );
         let name_in_backups = cluster.config.name_in_backups();
         Ok(Self { cluster, path, placement, inside, name_in_backups })
+    }
+
+    /// The copies of the path that `restore --exact` has set aside above it.
+    pub fn set_aside(&self) -> Result<Vec<PathBuf>> {
+        let (mut copies, depth) = (
+            Vec::new(),
+            self.inside.iter().count() - Path::new(&self.placement.path).iter().count(),
+        );
+        for above in self.path.ancestors().skip(1).take(depth).filter(|it| it.is_dir()) {
+            for entry in fs::read_dir(above).with_context(|| safe(above))? {
+                let name = entry?.file_name();
+                let copy = above.join(&name).join(self.path.strip_prefix(above)?);
+                if name.as_bytes().starts_with(SET_ASIDE.as_bytes())
+                    && copy.symlink_metadata().is_ok()
+                {
+                    copies.push(copy);
+                }
+            }
+        }
+        Ok(copies)
     }
 
     /// Everything at and below the path. Fails if any of that belongs to another volume or mount.

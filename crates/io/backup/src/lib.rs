@@ -70,7 +70,7 @@ pub use manifest::{Addenda, BackupId, Member, Origin, Summary, date, in_run};
 pub use prune::Pruned;
 pub use repository::{Access, Repository};
 pub use restore::{
-    MaybeMoved, RestoreOptions, RestorePlan, Restored, SetAside, is_left_by_restore,
+    MaybeMoved, RestoreOptions, RestorePlan, Restored, SET_ASIDE, SetAside, is_left_by_restore,
     is_unspent_marker,
 };
 pub use retention::Retention;

@@ -12,7 +12,7 @@ use crate::tree::{Tree, assert_same, describe, paths};
 use crate::{Repo, builder, healthy, number};
 
 const HOME: &str = "mkdir -p cur gone/deep was-dir; for it in same scrambled chmod chown tagged a b; do head -c 200K /dev/urandom >cur/$it; done
-    cp -p cur/a cur/twin; ln cur/b linked; echo 1 >gone/deep/1; echo 2 >was-file; ln -s cur/a link; ln -s cur/b kept-link; mkfifo fifo
+    cp -p cur/a cur/twin; ln cur/b linked; echo 1 >gone/deep/1; echo 2 >was-file; ln -s cur/a link; ln -s cur/b kept-link; mkfifo fifo tagged-fifo
     echo x | dd of=sparse bs=1 seek=5000000; truncate -s 9M sparse; cp -p sparse sparse-too; chown -hR 7:7 .";
 const ATTACK: &str = "keep() { touch -r $1 ../time; printf $2 | dd of=$1 bs=1 seek=$3 conv=notrunc; touch -r ../time $1; }
     keep cur/scrambled scrambled 150000; keep sparse filled 3000000; chmod 777 cur/chmod cur; chown 8 cur/chown; ln -f cur/a cur/twin
@@ -56,6 +56,8 @@ fn an_exact_restore_undoes_every_change_writes_nothing_else_and_destroys_nothing
             rustix::fs::setxattr(into.join(path), "user.ransom", b"1", XattrFlags::empty())
                 .unwrap();
         }
+        rustix::fs::lsetxattr(into.join("tagged-fifo"), "trusted.a", b"1", XattrFlags::empty())
+            .unwrap();
         let (before, attacked) = (identities(&into), contents(&into));
         let restore = || repo.ok(&[&"restore", &"/ada", &"--into", &into, &"--exact"]);
         let report = restore();
@@ -64,6 +66,7 @@ fn an_exact_restore_undoes_every_change_writes_nothing_else_and_destroys_nothing
         let (aside, after) =
             (into.join(report["set_aside"][0].as_str().unwrap()), identities(&into));
         assert_eq!(fs::read(aside.join("new/5")).unwrap(), b"5\n");
+        assert!(aside.join("tagged-fifo").exists());
         assert_eq!(aside.metadata().unwrap().mode() & 0o777, 0o700);
         for name in ["cur/same", "cur/chmod", "cur/b", "sparse-too", "kept-link", "fifo"]
             .map(|it| into.join(it))
@@ -79,9 +82,13 @@ fn an_exact_restore_undoes_every_change_writes_nothing_else_and_destroys_nothing
     }
     let home = cluster.mount(1).join("ada");
     fs::write(home.join("cur/same"), "changed").unwrap();
+    let lock = home.join("cur/dovecot-uidlist.lock");
+    let _held = fs::File::create(&lock).unwrap();
     let one_file =
         repo.ok(&[&"restore", &"/ada/cur/same", &"--into", &home.join("cur"), &"--exact"]);
     assert_eq!(one_file["set_aside_names"], 1);
+    repo.ok(&[&"restore", &"/ada", &"--into", &home, &"--exact"]);
+    assert!(lock.exists());
     repo.fails(&[&"restore", &"/ada", &"--into", &repo.dir.path(), &"--exact"], "the repository");
 }
 
@@ -123,4 +130,18 @@ fn each_volume_keeps_what_is_set_aside_in_it_and_one_without_a_backup_is_left_al
     let expected = "EMBERFS-SET-ASIDE/excess:0 EMBERFS-SET-ASIDE/later/excess:0 later/one/EMBERFS-SET-ASIDE/mail:1 \
         later/one/mail:1 unknown/mail:1 unsaved/mail:1 good evil";
     assert_eq!(Vec::from_iter(files.lines()).join(" "), expected);
+}
+
+#[test]
+fn a_user_is_not_erased_before_what_a_restore_has_set_aside_of_hers() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let top = cluster.mount(1);
+    shell(&top, "mkdir ada");
+    repo.run(&top);
+    shell(&top, "echo secret >ada/new");
+    let report = repo.ok(&[&"restore", &"/", &"--into", &top, &"--exact"]);
+    let erase = |path: PathBuf| cluster.emberfs(&[&"erase", &"--yes", &"--skip-backup", &path]);
+    assert!(format!("{:?}", erase(top.join("ada")).unwrap_err()).contains("has set some files"));
+    erase(top.join(report["set_aside"][0].as_str().unwrap()).join("ada")).unwrap();
+    erase(top.join("ada")).unwrap();
 }

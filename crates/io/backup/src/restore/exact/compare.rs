@@ -15,7 +15,7 @@ use rustix::io::Errno;
 
 use crate::index::{Attributes, Index};
 use crate::restore::contents::{download_all, download_xattrs, next_extent, open_inode};
-use crate::restore::target::{Target, lock};
+use crate::restore::target::{Target, in_proc, lock};
 use crate::{Result, crypto};
 
 /// Of a hole that is larger, only the parts are read for which the file has data.
@@ -103,16 +103,16 @@ impl Target {
             return Ok(false);
         }
         let claim = || found.links == 1 || lock(&exact.kept).insert(id);
-        if kept.is(Kind::Symlink) {
+        if !is_file && (kept.has_xattrs || (found.has_xattrs && self.may_have_xattrs(path))) {
+            return Ok(false);
+        } else if kept.is(Kind::Symlink) {
             let read = self
                 .parent(path)
                 .and_then(|(dir, name)| rustix::fs::readlinkat(dir, name, Vec::new()));
             let contents = download_all(index, rows)?;
-            return Ok(!kept.has_xattrs
-                && read.is_ok_and(|it| it.as_bytes() == contents)
-                && claim());
+            return Ok(read.is_ok_and(|it| it.as_bytes() == contents) && claim());
         } else if !is_file {
-            return Ok(!kept.has_xattrs && found.device == kept.device && claim());
+            return Ok(found.device == kept.device && claim());
         }
         let Ok(file) = self.open_to_compare(path) else { return Ok(false) };
         let xattrs = download_xattrs(index, inode, &kept)?;
@@ -172,6 +172,18 @@ impl Target {
             }
         }
         Ok(self.is_alike(&found.attributes, kept) && own == self.settable_only(xattrs))
+    }
+
+    /// For what cannot be opened.
+    fn may_have_xattrs(&self, path: &Path) -> bool {
+        let mut names = vec![0; XATTR_MAX];
+        let listed = self
+            .parent(path)
+            .and_then(|(dir, name)| rustix::fs::llistxattr(in_proc(&dir).join(name), &mut names));
+        match listed {
+            Ok(len) => names[..len].split(|&byte| byte == 0).any(Xattrs::is_supported),
+            Err(errno) => errno != Errno::OPNOTSUPP,
+        }
     }
 
     fn open_to_compare(&self, path: &Path) -> io::Result<File> {

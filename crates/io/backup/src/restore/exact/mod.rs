@@ -28,7 +28,8 @@ use super::{marker, moved};
 use crate::Result;
 pub use compare::Found;
 
-const PREFIX: &str = "EMBERFS-SET-ASIDE-";
+/// How the name of a directory begins in which an exact restore has set files aside.
+pub const PREFIX: &str = "EMBERFS-SET-ASIDE-";
 /// How many of the directories below those stay open.
 const OPEN_MAX: usize = 64;
 
@@ -112,6 +113,8 @@ impl Target {
             Ok(()) => _ = exact.count.fetch_add(1, Relaxed),
             Err(Errno::NOENT)
                 if rustix::fs::statat(&dir, name, AtFlags::SYMLINK_NOFOLLOW).is_err() => {}
+            // A running program holds it, and it ends with that.
+            Err(Errno::BUSY) if self.is_lock_file(name) => {}
             Err(Errno::BUSY | Errno::XDEV) => {
                 return Err(io::Error::other(
                     "the backup has nothing like it, but it is or leads to a volume or a mount, and so cannot be set aside",
