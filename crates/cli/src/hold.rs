@@ -7,9 +7,9 @@ use std::path::{self, Component, Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use chrono::SecondsFormat;
 use clap::{Args, Subcommand};
-use emberfs_admin::{Config, mounts};
+use emberfs_admin::mounts;
 use emberfs_backup::{Holds, Repository};
-use emberfs_types::{TrashMark, TrashOp, Version};
+use emberfs_types::{TrashMark, TrashOp, Version, VolumeId};
 use serde_json::{Value, json};
 
 use crate::backup::{Location, saved_path};
@@ -98,27 +98,42 @@ pub fn run(Arguments { command, location, json }: Arguments) -> Result<()> {
     } else if shown.is_empty() {
         print(if paths.is_empty() { "Nothing is held." } else { "Nothing is held there." });
     } else {
-        shown
-            .iter()
-            .for_each(|(held, since)| print(&format!("{} is held since {since}.", safe(held))));
+        for (held, since) in shown {
+            print(&format!("{} is held since {since}.", safe(held)));
+        }
     }
     Ok(())
 }
 
-/// Fails if the node's own repository has a hold on a path, above it or below it.
-pub fn expect_none(config: &Config, path: &Path) -> Result<()> {
-    let Some(settings) = &config.backup else { return Ok(()) };
-    let repository = settings.access().and_then(|it| Repository::open(&it));
-    expect_none_in(&repository.context("cannot tell whether it is held")?, path)
-}
-
-/// As [`expect_none`], for this repository.
-pub fn expect_none_in(repository: &Repository, path: &Path) -> Result<()> {
-    if let Some((held, _)) =
-        repository.holds().context("cannot tell whether it is held")?.around(path).next()
-    {
-        bail!("{} is held. See `emberfs hold list`", safe(held));
+/// Fails if there may be a hold on a path in this volume, above the path or below it. The node's own repository is
+/// asked, and also the `given` one.
+pub fn expect_none(
+    cluster: &Cluster,
+    volume: VolumeId,
+    path: &Path,
+    given: Option<&Repository>,
+) -> Result<()> {
+    let own = cluster.config.backup.as_ref().map(|it| Repository::open(&it.access()?));
+    let own = own.transpose().context("cannot tell whether it is held")?;
+    let mut knows_holds = own.is_some();
+    for repository in own.iter().chain(given) {
+        let holds = repository.holds().context("cannot tell whether it is held")?;
+        if let Some((held, _)) = holds.around(path).next() {
+            bail!("{} is held. See `emberfs hold list`", safe(held));
+        }
+        knows_holds |= holds != Holds::default();
     }
+    // A volume without a primary cannot be asked, and must still be removable.
+    let is_marked = || {
+        undelete::ask(cluster, volume, TrashOp::Report)
+            .ok()
+            .flatten()
+            .is_some_and(|it| it.is_held())
+    };
+    ensure!(
+        knows_holds || !is_marked(),
+        "something in its volume is held, and only the repository that has the hold can say what"
+    );
     Ok(())
 }
 

@@ -229,8 +229,8 @@ impl Restore {
             }
             if !is_whole {
                 eprintln!(
-                    "Warning: the backups of {volume} lack some of the files that were removed since then. A backup \
-                     has been pruned, or the trash did not keep them."
+                    "Warning: the backups of {volume} may lack some of the files that were removed since then. A \
+                     backup has been pruned, or the trash has not kept them all since then."
                 );
             }
         }

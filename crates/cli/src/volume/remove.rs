@@ -117,7 +117,7 @@ impl Remove {
     ) -> Result<(Vec<NodeId>, Option<&'a Settings>)> {
         ensure!(volume != VolumeId::ROOT, "the root volume cannot be removed");
         if self.destroy_files || self.skip_backup {
-            hold::expect_none(&cluster.config, inside.as_ref())?;
+            hold::expect_none(cluster, volume, inside.as_ref(), None)?;
         }
         let entry = with_retries(|| cluster.map.read(volume))?;
         ensure!(

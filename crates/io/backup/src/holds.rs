@@ -1,6 +1,6 @@
 //! The paths that must be preserved, as for a lawsuit. `prune` keeps every backup that has one.
 //!
-//! They are all in the object `holds`. If that cannot be read, nothing is pruned or erased.
+//! They are all in the object `holds`. If that is lost or cannot be read, nothing is pruned or erased.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -18,6 +18,8 @@ use crate::restore::{has_path, held_in_trash};
 use crate::{Error, Repository, Result};
 
 const HOLDS: &str = "holds";
+/// This empty object shows if that one is lost.
+const WITNESS: &str = "catalogs/holds";
 
 /// Paths from the top of the file system, each with the Unix time since which it has been held.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +84,9 @@ impl Holds {
 impl Repository {
     /// The paths that are held.
     pub fn holds(&self) -> Result<Holds> {
+        if self.storage.exists(WITNESS)? && !self.storage.exists(HOLDS)? {
+            return Err(explain(Error::Missing(HOLDS.into())));
+        }
         self.read_mutable(HOLDS).map_err(explain)
     }
 
@@ -96,7 +101,12 @@ impl Repository {
                 }
             }
         };
-        self.update_mutable(HOLDS, change).map_err(explain)
+        self.holds()?;
+        let holds = self.update_mutable(HOLDS, change).map_err(explain)?;
+        if holds != Holds::default() {
+            self.storage.put(WITNESS, Vec::new())?;
+        }
+        Ok(holds)
     }
 }
 
@@ -106,7 +116,7 @@ fn explain(error: Error) -> Error {
     }
     Error::Refused(format!(
         "the repository's object `{HOLDS}` cannot be read, so nothing is pruned or erased. Put back an earlier \
-         version, or delete it and add the holds again while no node has a schedule"
+         version, or delete it and `{WITNESS}`, and add the holds again while no node has a schedule"
     ))
 }
 
@@ -134,6 +144,8 @@ mod tests {
         let path = site.dir.path().join("holds");
         let sound = fs::read(&path).unwrap();
         fs::write(&path, &sound[1..]).unwrap();
+        assert!(prune(&site).is_err() && site.repository.set_holds(&["/bob"], true).is_err());
+        fs::remove_file(&path).unwrap();
         assert!(prune(&site).is_err() && site.repository.set_holds(&["/bob"], true).is_err());
         fs::write(&path, sound).unwrap();
         site.repository.storage.faulty = vec![site.repository.volume(b"/").manifest_name(held[0])];

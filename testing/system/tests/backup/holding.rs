@@ -61,3 +61,23 @@ fn a_held_path_cannot_be_erased_and_its_backups_keep_even_mail_that_came_and_wen
     assert_eq!(kept(), 1);
     cluster.emberfs(&[&"erase", &"--yes", &"--already-removed", &home]).unwrap();
 }
+
+#[test]
+fn neither_another_repository_nor_a_node_without_the_settings_gets_past_a_hold() {
+    let (cluster, [repo, other]) = (healthy(builder()), [(); 2].map(|()| Repo::in_directory()));
+    let (top, key) = (cluster.mount(1), repo.path("key"));
+    shell(&top, "mkdir ada; echo mail >ada/1");
+    cluster
+        .emberfs(&[&"hold", &"add", &top.join("ada"), &"--repo", &repo.url, &"--key-file", &key])
+        .unwrap();
+    expect_failure(
+        &mut emberfs(&[&"erase", &"--yes", &"--skip-backup", &top.join("ada")]),
+        "is held",
+    );
+    shell(&top, "rm ada/1");
+    other.run(&top);
+    other.run(&top);
+    assert_eq!(repo.run(&top)["lacks_removed_files"], false);
+    repo.ok(&[&"restore", &"/ada", &"--into", &repo.path("into"), &"--removed-since=1h ago"]);
+    assert_eq!(shell(&repo.path("into"), "cat EMBERFS-REMOVED-*/*/1"), "mail\n");
+}
