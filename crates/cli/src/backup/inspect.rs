@@ -18,15 +18,15 @@ const UNKNOWN_VOLUME: &str = "(unknown volume)";
 
 #[derive(Args)]
 pub struct Selection {
-    /// Select only the volume that holds this path, and the volumes below it. The path starts at
-    /// the top of the file system, not at a mount point. In a mount, `.` is the working directory
+    /// Select only the volume that holds this path, and the volumes below it. The path is in a
+    /// mount, or starts at the top of the file system
     #[arg(default_value = "/")]
     path: OsString,
 }
 
 impl Selection {
-    fn path(&self) -> Result<PathBuf> {
-        saved_path::resolve(self.path.as_ref())
+    fn path(&self, repository: &Repository) -> Result<PathBuf> {
+        saved_path::resolve_for(self.path.as_ref(), repository)
     }
 }
 
@@ -54,7 +54,7 @@ pub struct Prune {
 }
 
 pub fn list(repository: &Repository, selection: &Selection, json: bool) -> Result<()> {
-    let listed = repository.list(selection.path()?.as_os_str().as_bytes())?;
+    let listed = repository.list(selection.path(repository)?.as_os_str().as_bytes())?;
     let backups = listed.iter().flatten();
     if json {
         print(&backups.map(listed_json).collect::<Value>().to_string());
@@ -100,7 +100,7 @@ pub fn verify(
     selection: &Selection,
     json: bool,
 ) -> Result<()> {
-    let selected = selection.path()?;
+    let selected = selection.path(repository)?;
     let path = selected.as_os_str().as_bytes();
     let verified = with_progress("read", None, |progress| repository.verify(path, progress))?;
     let bad: Vec<_> = verified.iter().filter(|it| !it.bad_objects.is_empty()).collect();
@@ -163,7 +163,7 @@ pub fn verify(
 
 impl Prune {
     pub fn run(&self, repository: &Repository, location: &Location, json: bool) -> Result<()> {
-        let path = self.selection.path()?;
+        let path = self.selection.path(repository)?;
         let rules = [self.keep_last, self.keep_hourly, self.keep_daily, self.keep_monthly];
         if let Some(config) = location.own_config(rules == [None; 4]) {
             self.ownership.check(repository, &config)?;

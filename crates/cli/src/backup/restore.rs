@@ -21,8 +21,7 @@ const CLOCK_LAG_MAX: TimeDelta = TimeDelta::minutes(1);
 #[derive(Args)]
 #[expect(clippy::struct_excessive_bools, reason = "they are independent options")]
 pub struct Restore {
-    /// The path to restore. It starts at the top of the file system, not at a mount point. In a
-    /// mount, `.` is the working directory
+    /// The path to restore. It is in a mount, or starts at the top of the file system
     path: PathBuf,
     /// Use the newest backups taken at or before this time: 2027-01-31T14:00:00Z, "2027-01-31
     /// 14:00" in local time, seconds since 1970, "2h ago", or a backup's id [default: the newest]
@@ -56,7 +55,7 @@ pub struct Restore {
 
 impl Restore {
     pub fn run(mut self, repository: &Repository, json: bool) -> Result<()> {
-        self.path = saved_path::resolve(&self.path)?;
+        self.path = saved_path::resolve_for(&self.path, repository)?;
         let path = self.path.as_os_str().as_encoded_bytes();
         let plan = repository.plan_restore_into(path, self.at.map(|at| at.time), &self.into)?;
         self.at.map_or(Ok(()), |at| expect_real(at, &plan, repository))?;

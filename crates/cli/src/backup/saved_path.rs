@@ -7,8 +7,20 @@ use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use emberfs_admin::mounts;
+use emberfs_backup::Repository;
 
 use crate::show::safe;
+
+/// As [`resolve`], and also takes a path that begins with a mount point, unless the backups have that very path.
+pub fn resolve_for(given: &Path, repository: &Repository) -> Result<PathBuf> {
+    let path = resolve(given)?;
+    match given.is_absolute().then(|| mounts::containing(given)) {
+        Some(Ok(Some((_, inside)))) if !repository.knows(&path)? => {
+            Ok(inside.components().collect())
+        }
+        _ => Ok(path),
+    }
+}
 
 /// The path from the top of the file system.
 pub fn resolve(given: &Path) -> Result<PathBuf> {

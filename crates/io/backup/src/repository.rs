@@ -168,6 +168,14 @@ impl Repository {
         Ok(listed.into_iter().flatten().collect())
     }
 
+    /// Whether some backup has this path, or a volume below it.
+    pub fn knows(&self, path: &std::path::Path) -> Result<bool> {
+        let path = path.as_os_str().as_encoded_bytes();
+        let held =
+            self.volumes_above(path)?.pop().map(|it| Self::held_as(&it, path)).transpose()?;
+        Ok(held.flatten().is_some() || !self.known_volumes(path)?.is_empty())
+    }
+
     /// The ids of every volume's backups, even of those that have lost their manifests.
     pub fn backup_ids(&self) -> Result<BTreeSet<BackupId>> {
         let ids = parallel::map(self.known_volumes(b"/")?, |prefix| {

@@ -22,7 +22,8 @@ fn a_path_that_is_in_no_backup_does_not_stand_for_the_volume_above() {
         repo.run(&mount.join(volume));
     }
 
-    for path in [mount.join("mail"), "/mial".into(), "/unsaved/ada".into(), "/mail/ada".into()] {
+    assert_eq!(repo.ok(&[&"list", &mount.join("mail")]), repo.ok(&[&"list", &"/mail"]));
+    for path in [mount.join("mial"), "/mial".into(), "/unsaved/ada".into(), "/mail/ada".into()] {
         repo.fails(&[&"prune", &path, &"--keep-last=1"], "is in no backup");
         repo.fails(&[&"verify", &path], "is in no backup");
     }

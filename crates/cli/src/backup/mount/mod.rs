@@ -26,7 +26,7 @@ const THREADS: usize = 16;
 pub struct Mount {
     /// An empty directory, which is made if need be
     dir: PathBuf,
-    /// The path whose backups to show. It starts at the top of the file system, not at a mount point
+    /// The path whose backups to show. It is in a mount, or starts at the top of the file system
     path: PathBuf,
     /// Let other users read what the owners and modes in the backups allow. A uid may belong to somebody else by now
     #[arg(long)]
@@ -35,7 +35,7 @@ pub struct Mount {
 
 impl Mount {
     pub fn run(self, repository: Repository, json: bool) -> Result<()> {
-        let (path, dir) = (saved_path::resolve(&self.path)?, safe(&self.dir));
+        let (path, dir) = (saved_path::resolve_for(&self.path, &repository)?, safe(&self.dir));
         // The server's threads borrow it until the program ends.
         let history = Box::leak(Box::new(repository)).history(&path)?;
         let is_empty = fs::create_dir_all(&self.dir).and_then(|()| fs::read_dir(&self.dir));
