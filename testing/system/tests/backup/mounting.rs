@@ -129,6 +129,7 @@ fn a_mount_follows_new_backups_prunes_and_erasures_and_gives_eio_for_damage() {
     fs::write(&pack, sound).unwrap();
 
     let (open, key) = (File::open(latest.join("ada/1")).unwrap(), repo.path("key"));
+    open.read_at(&mut [0], 0).unwrap();
     cluster
         .emberfs(&[&"erase", &top.join("ada"), &"--yes", &"--repo", &repo.url, &"--key-file", &key])
         .unwrap();

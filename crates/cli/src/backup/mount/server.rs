@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::fmt::Display;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -15,9 +16,9 @@ use chrono::{DateTime, Utc};
 use emberfs_backup::{Attributes, Contents, History, Item};
 use emberfs_types::{Timestamp, Xattrs};
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, LockOwner,
-    OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyXattr,
-    Request,
+    Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
+    KernelConfig, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEmpty,
+    ReplyEntry, ReplyOpen, ReplyXattr, Request,
 };
 use rustix::process::{getegid, geteuid};
 
@@ -78,8 +79,12 @@ impl Server {
         Self { history, began: SystemTime::now(), items: Mutex::default(), files, listings }
     }
 
+    fn known(&self, number: INodeNo) -> Answer<Item<'static>> {
+        Ok(lock(&self.items).get(&number).ok_or(Errno::ENOENT)?.0.clone())
+    }
+
     fn item(&self, number: INodeNo) -> Answer<Item<'static>> {
-        let item = lock(&self.items).get(&number).ok_or(Errno::ENOENT)?.0.clone();
+        let item = self.known(number)?;
         self.expect_not_erased(&item).map(|()| item)
     }
 
@@ -111,7 +116,16 @@ impl Server {
         let (kind, perm, size) = match number {
             INodeNo::ROOT => (FileType::Directory, 0o555, 0),
             LATEST_NUMBER => (FileType::Symlink, 0o777, self.latest()?.len() as u64),
-            _ => return self.item(number).map(|it| describe(&it)),
+            _ => {
+                let item = self.known(number)?;
+                // The caller may have come by another of a file's names than the last lookup.
+                let attributes = describe(&item);
+                return if attributes.nlink > 1 {
+                    Ok(attributes)
+                } else {
+                    self.expect_not_erased(&item).map(|()| attributes)
+                };
+            }
         };
         let (time, uid, gid) = (self.began, geteuid().as_raw(), getegid().as_raw());
         Ok(FileAttr {
@@ -182,6 +196,12 @@ impl Server {
 }
 
 impl Filesystem for Server {
+    fn init(&mut self, _: &Request, kernel: &mut KernelConfig) -> io::Result<()> {
+        // The kernel then asks for a file's attributes before each read, even of pages that it has.
+        let asks = kernel.add_capabilities(InitFlags::FUSE_AUTO_INVAL_DATA);
+        asks.map_err(|_| io::ErrorKind::Unsupported.into())
+    }
+
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         match self.find(request, dir, name) {
             Ok(attributes) => reply.entry(&Duration::ZERO, &attributes, Generation(0)),
@@ -196,8 +216,12 @@ impl Filesystem for Server {
         }
     }
 
-    fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        match self.describe(number) {
+    fn getattr(&self, _: &Request, number: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        let described = match handle.and_then(|it| self.files.get(it).ok()) {
+            Some(file) => self.expect_not_erased(file.item()).map(|()| describe(file.item())),
+            None => self.describe(number),
+        };
+        match described {
             Ok(attributes) => reply.attr(&Duration::ZERO, &attributes),
             Err(errno) => reply.error(errno),
         }
