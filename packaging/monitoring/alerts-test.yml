@@ -115,14 +115,14 @@ tests:
               summary: "Volume /v has missed three backups in a row."
               action: "Run `emberfs status` on its primary. Runbook: A backup is overdue or damaged."
   - name: damage in a backup is reported unless the next one replaces it, and so is a check that has stopped
-    interval: 10m
+    interval: 1m
     input_series:
       - series: emberfs_volume_backup_damaged_objects{instance="a", volume="1", path="/v"}
-        values: 1x6 0x10
+        values: 1x60 0x100
       - series: emberfs_volume_backup_damaged_objects{instance="a", volume="2", path="/w"}
-        values: 3x16
+        values: 3x160
       - series: emberfs_volume_backup_check_overdue{instance="a", volume="3", path="/x"}
-        values: 1x16
+        values: 1x160
     alert_rule_test:
       - alertname: EmberfsBackupUnsound
         eval_time: 130m

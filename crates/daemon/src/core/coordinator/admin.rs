@@ -72,11 +72,6 @@ impl Coordinator {
                 let call = move |shard: &mut Shard| shard.administer_volume(file, op, reply);
                 return mailboxes.tell(ShardId::of(file.volume), call);
             }
-            Request::TrashCalls(_, calls)
-                if !(1..=emberfs_admin::TRASH_CALLS_MAX).contains(&calls.len()) =>
-            {
-                Err("a request has too few or too many calls".into())
-            }
             Request::TrashCalls(volume, calls) => {
                 let call = move |shard: &mut Shard| shard.administer_trash(volume, calls, reply);
                 return mailboxes.tell(ShardId::of(volume), call);

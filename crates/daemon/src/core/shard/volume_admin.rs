@@ -85,6 +85,9 @@ impl Shard {
         calls: Vec<(InodeId, TrashOp)>,
         reply: SyncSender<Outcome>,
     ) {
+        if !(1..=emberfs_admin::TRASH_CALLS_MAX).contains(&calls.len()) {
+            return _ = reply.send(Err("a request has too few or too many calls".into()));
+        }
         let first = self.volume_admin.begin(calls.len(), Response::TrashCalls, reply);
         for (id, (inode, op)) in (first.0..).zip(calls) {
             self.make_admin_call(CallId(id), FileId { volume, inode }, AdminOp::Trash(op));
