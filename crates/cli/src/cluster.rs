@@ -14,8 +14,8 @@ use emberfs_map::Map;
 use emberfs_map::Swap;
 use emberfs_placement::{Fleet, Step, Target};
 use emberfs_types::{
-    AdminOp, Answer, FileId, InodeId, Junction, JunctionStage, NodeId, Placement, Reply, ThinSeat, TrashOp,
-    VolumeId,
+    AdminOp, Answer, FileId, InodeId, Junction, JunctionStage, NodeId, Placement, Reply, ThinSeat,
+    TrashOp, VolumeId,
 };
 use emberfs_types::{Member, MemberState};
 

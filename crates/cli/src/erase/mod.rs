@@ -18,7 +18,7 @@ use emberfs_types::TrashOp;
 
 use crate::backup::{Location, Ownership};
 use crate::show::{safe, safe_lines};
-use crate::undelete;
+use crate::{hold, undelete};
 use target::Target;
 
 #[derive(Args)]
@@ -115,7 +115,10 @@ impl Arguments {
     /// Fails unless the path can be erased, and changes nothing.
     fn check(&self, path: &Path) -> Result<Doomed> {
         let target = Target::find(path)?;
-        self.open_repository(&target)?;
+        expect_no_hold(&target, self.open_repository(&target)?.as_ref().map(|it| &it.1))?;
+        if let Some(copy) = target.set_aside()?.first() {
+            bail!("a restore has set some files of {target} aside. Erase {} first", safe(copy));
+        }
         discard::expect_supported(&target)?;
         let live = target.list()?;
         let removed = discard::in_trash(&target, &live)?.own.len();
@@ -130,12 +133,21 @@ impl Arguments {
     fn erase_and_report(&self, path: &Path) -> Result<()> {
         let target = Target::find(path)?;
         let (url, repository) = self.open_repository(&target)?.unzip();
+        // The operator may have taken long to answer.
+        expect_no_hold(&target, repository.as_ref())?;
         if let Some(repository) = &repository {
             self.ownership.assume(repository, &target.cluster.config)?;
         }
         let (time, spared) = erase(&target, repository.as_ref())
             .context("the erasure is NOT complete; run the command again with --already-removed")?;
         report::erased(&target, time, spared, url.as_deref(), self.json);
+        let holds = repository.and_then(|it| it.holds().ok()).unwrap_or_default();
+        if holds.around(target.placement.path.as_ref()).next().is_some() {
+            eprintln!(
+                "Warning: a hold on another path may keep this volume's backups. The erased bytes then stay in the \
+                 repository until it ends, though no restore gives them."
+            );
+        }
         Ok(())
     }
 
@@ -161,6 +173,11 @@ impl Arguments {
         };
         open().context("the volume's backups cannot be used (--skip-backup leaves them alone)")
     }
+}
+
+fn expect_no_hold(target: &Target, repository: Option<&Repository>) -> Result<()> {
+    hold::expect_none(&target.cluster, target.placement.volume, &target.inside, repository)
+        .with_context(|| format!("cannot erase {target}"))
 }
 
 fn confirm(all: &[Doomed]) -> Result<()> {

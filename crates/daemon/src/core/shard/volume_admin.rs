@@ -86,7 +86,8 @@ impl Shard {
         reply: SyncSender<Outcome>,
     ) {
         if !(1..=emberfs_admin::TRASH_CALLS_MAX).contains(&calls.len()) {
-            return _ = reply.send(Err("a request has too few or too many calls".into()));
+            _ = reply.send(Err("a request has too few or too many calls".into()));
+            return;
         }
         let first = self.volume_admin.begin(calls.len(), Response::TrashCalls, reply);
         for (id, (inode, op)) in (first.0..).zip(calls) {
