@@ -44,6 +44,9 @@ static DEFERS_FOR: AtomicI32 = AtomicI32::new(0);
 /// The kernel has been asked for an `fcntl` lock, which a close of any descriptor may release.
 static HAS_KERNEL_LOCK: AtomicBool = AtomicBool::new(false);
 
+/// See [`leave_commits_to_caller`].
+static CALLER_COMMITS: AtomicBool = AtomicBool::new(false);
+
 /// What a process owes. It changes only while signals are blocked.
 #[derive(Default)]
 pub struct Debt {
@@ -58,6 +61,14 @@ pub struct Debt {
 pub fn read_environment() {
     let pid = std::env::var(DEFER_VARIABLE).ok().and_then(|it| it.parse().ok());
     DEFERS_FOR.store(pid.unwrap_or(0).max(0), Relaxed);
+}
+
+/// Has this process's links and renames return before their commits, and leave no debt, whatever its threads.
+///
+/// It is for a program that tells nobody of them until it has synced, in each volume, a descriptor that it had
+/// opened before them. If one is lost, that sync fails (R6).
+pub fn leave_commits_to_caller() {
+    CALLER_COMMITS.store(true, Relaxed);
 }
 
 /// The process, if it has a debt.
@@ -94,8 +105,16 @@ impl Process {
     /// Returns whether there is a debt, for which the node may decline.
     pub fn state_terms(&self, connection: &Connection) -> bool {
         let owed = self.owed_volume(connection);
-        connection.sender.set_terms(Terms { defers: self.may_defer(connection), owed });
+        let is_left = CALLER_COMMITS.load(Relaxed) && connection.version >= Version::V5;
+        connection.sender.set_terms(Terms { defers: is_left || self.may_defer(connection), owed });
         owed.is_some()
+    }
+
+    /// Notes that a link or a rename has returned before its commit.
+    pub fn note_deferred(&self, connection: &Connection, volume: VolumeId) {
+        if !CALLER_COMMITS.load(Relaxed) {
+            self.owe(connection, volume);
+        }
     }
 
     /// Comes before a change, a sync, a lock or an unlock in a volume.

@@ -74,7 +74,7 @@ pub use settings::DESCRIPTORS_VARIABLE;
 pub mod calls {
     pub use emberfs_shm::Attributes;
 
-    pub use crate::debts::{pay, pay_before_close};
+    pub use crate::debts::{leave_commits_to_caller, pay, pay_before_close};
     pub use crate::descriptors::{
         Number, are_lazy_duplicates, close_range, closing, duplicate, forget, get_flags,
         is_lazy_directory, leave_to_kernel, set_close_on_exec, set_flags, was_created,

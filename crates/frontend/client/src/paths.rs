@@ -198,7 +198,7 @@ impl<'a> MountPath<'a> {
                     debts::pay();
                     continue;
                 }
-                Outcome::Deferred(volume) => self.process.owe(connection, volume),
+                Outcome::Deferred(volume) => self.process.note_deferred(connection, volume),
                 _ => {}
             }
             return Some(reply);
