@@ -145,6 +145,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [The trash, and sets of backups](trash.md)
 - [A backup visits what changed](logged-backups.md)
 - [Quick backups, and the check as a job of its own](quick-backups.md)
+- [Browsing, rolling back and holding](browsing-backups.md)
 - [Splicing a damaged index](splicing.md)
 - [Erasing a user](erasure.md)
 - [Settings, `du`, and the speed of a restore](operators-day.md)
@@ -508,6 +509,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [A command exited with 0 over a lost report, or died for want of a reader](bugs/lost-output.md)
 - [B4. Losing every copy of a volume fired no critical alert](bugs/b4-no-page-for-a-lost-volume.md)
 - [PB5, PB6. A restore failed on NFS, and in an ordinary user's read-only directory](bugs/pb5-restore-into-awkward-targets.md)
+- [AS3. A bucket with Object Lock refused every upload](bugs/as3-object-lock.md)
+- [GS1. A resumed restore failed for its predecessor's loss](bugs/gs1-resumed-restore-fails.md)
 - [RT8. A restore of part of a lost home lets every user read it](bugs/rt8-restore-opens-a-home.md)
 - [OP2. A failed restore deleted others' files](bugs/op2-failed-restore-deletes-others-files.md)
 - [OP8. A stalled restore deleted the file that a second one had finished](bugs/op8-stalled-restore-deletes-a-finished-file.md)

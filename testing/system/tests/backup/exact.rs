@@ -129,7 +129,7 @@ fn each_volume_keeps_what_is_set_aside_in_it_and_one_without_a_backup_is_left_al
     );
     let expected = "EMBERFS-SET-ASIDE/excess:0 EMBERFS-SET-ASIDE/later/excess:0 later/one/EMBERFS-SET-ASIDE/mail:1 \
         later/one/mail:1 unknown/mail:1 unsaved/mail:1 good evil";
-    assert_eq!(Vec::from_iter(files.lines()).join(" "), expected);
+    assert_eq!(files.trim_end().replace('\n', " "), expected);
 }
 
 #[test]

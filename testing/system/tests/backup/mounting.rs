@@ -161,7 +161,7 @@ fn a_mount_gives_nobody_more_than_the_file_system_did_and_ends_on_a_signal() {
     let readers = "for uid in 0 7 8; do setpriv --reuid $uid --regid $uid --clear-groups cat mount/latest/1 >/dev/null && echo $uid; done; true";
     for (options, expected) in [(&[] as Arguments, "0"), (&[&"--allow-users"], "0 7")] {
         let mut mounted = repo.mount(&repo.path("mount"), "/ada/Maildir", options);
-        assert_eq!(Vec::from_iter(shell(repo.dir.path(), readers).lines()).join(" "), expected);
+        assert_eq!(shell(repo.dir.path(), readers).trim_end().replace('\n', " "), expected);
         let flags = rustix::fs::statvfs(&mounted.dir).unwrap().f_flag;
         assert!(flags.contains(
             StatVfsMountFlags::RDONLY | StatVfsMountFlags::NOSUID | StatVfsMountFlags::NODEV
