@@ -651,6 +651,8 @@ def check(run):
             found.append(("heals", f"{who} {verb} {' '.join(args)}"))
         if verb == "backed-up" and not any(note[0] > t and note[1:3] == (who, "restored") for note in machines.faults.notes):
             found.append(("unproven", f"node {who} did not finish restoring {args[0]}"))
+        if verb == "crowd" and args[0] != "0":
+            found.append(("crowd", f"on node {who}, {' '.join(args[1:])}"))
         if verb == "sought" and args[1] != "0":
             found.append(("hidden", f"node {who} cannot read {args[0]}, which was fsynced"))
         if verb in ("stocked", "backed-up", "restored", "erased") and args[1] != "0":
@@ -660,6 +662,7 @@ def check(run):
         if verb in ("doctor", "migrated") and args != ["0"] or verb == "said" and args[0] == "finalize" and args[3] != "0:":
             found.append(("upgrade", f"{who} {verb} {' '.join(args)}"))
     found += [("unproven", f"no rebuild was under way at: {fault}") for fault in machines.faults.outside_rebuilds()]
+    found += [("unseated", text) for text in machines.faults.unseated()]
     results[0][0].extend(found + mail.judge(run, results[0][1], machines.faults))
     return machines, results
 

@@ -10,6 +10,8 @@ import collections, contextlib, hashlib, imaplib, itertools, json, os, queue, ra
 
 USERS, CLIENTS, LMTP, IMAP, NOBODY = [f"{volume}user{n}" for volume in "123" for n in "abcd"], 12, 24, 143, 65534
 EXPUNGES = os.environ.get("EXPUNGES")  # The clients then also change flags and expunge, and crowd into one mailbox on each volume.
+SUBSCRIBES = os.environ.get("SUBSCRIBES")  # Each server also gets a stream of subscriptions, whose renames Dovecot never syncs.
+SUBSCRIBED, TURNS = 8, collections.defaultdict(itertools.count)
 UIDS, doomed = {}, {user: queue.SimpleQueue() for user in USERS}  # of the messages that a fetch has shown
 FAILURES = (OSError, EOFError, smtplib.SMTPException, imaplib.IMAP4.error)
 now = lambda: time.time_ns() // 1000
@@ -85,6 +87,36 @@ def expunge(client, number):
     return UIDS[number], stored, reported, bool(ok(client.uid("SEARCH", "UID", uid))[0])
 
 
+def subscriptions(client: imaplib.IMAP4) -> list[int]:
+    return sorted(int(re.search(rb"s(\d+)", line)[1]) for line in ok(client.lsub()) if line)
+
+
+def subscriber(host: str) -> str:
+    """A user of the volume that this server leads at first, if it leads one."""
+    return f"{(int(host[-1]) - 1) % 3 + 1}subscriber{host[-1]}"
+
+
+@session
+def keep_subscribing(client, until):
+    """Reads the subscriptions, and then turns those of a few mailboxes on and off until a command fails."""
+    host, user = client.host, subscriber(client.host)
+    state = record(lambda *_: subscriptions(client), "subscribed", host, user, 0)
+    if state == []:
+        [client.create(f"s{number}") for number in range(SUBSCRIBED)]
+    while state is not None and time.time() < until:
+        number = next(TURNS[host]) % SUBSCRIBED
+        change, after = client.unsubscribe if number in state else client.subscribe, sorted(set(state) ^ {number})
+        state = record(lambda *_: ok(change(f"s{number}")) and after, "subscribe", host, user, number)
+        time.sleep(0.1)
+
+
+def subscribe(until: int, host: str) -> None:
+    while time.time() < until:
+        with contextlib.suppress(*FAILURES):
+            keep_subscribing(host, subscriber(host), until)
+        time.sleep(0.2)
+
+
 def record(action, verb, host, user, number):
     began, answer, error = now(), None, []
     try:
@@ -115,6 +147,8 @@ def use(until, hosts):
 
 
 def read_back(host):
+    if SUBSCRIBES:
+        keep_subscribing(host, subscriber(host), 0)
     for user in USERS:
         record(fetch, "last", host, user, 0) or time.sleep(2) or record(fetch, "last", host, user, 0)
 
@@ -123,14 +157,20 @@ def judge(run, count, faults):
     if not os.path.exists(run + "/mail.record"):
         return []
     found, accepted, named, numbered, last = [], collections.defaultdict(set), collections.defaultdict(set), collections.defaultdict(set), collections.defaultdict(dict)
-    tried, expunged, shown = set(), {}, collections.defaultdict(int)
+    tried, expunged, shown, subscribed = set(), {}, collections.defaultdict(int), {}
     for began, ended, verb, host, user, number, answer, *_ in map(json.loads, open(run + "/mail.record")):
         count[f"mail: {verb}" + " failed" * (answer is None)] += 1
         if verb == "expunge":
             tried.add(number)
             if answer:
                 expunged[number] = began, ended, host, user, answer
-        if answer is None or verb in ("flag", "expunge"):
+        if verb.startswith("subscribe"):
+            # The last that was confirmed or read, when that was, and the mailboxes whose changes have failed since.
+            state, since, unsure = subscribed.get(user, ([], began, set()))
+            if verb == "subscribed" and answer is not None and set(answer).symmetric_difference(state) - unsure:
+                found.append(("subscribe", f"{user} had {state} confirmed at {since}, and then read {answer}, beside {faults.during(since, ended)}"))
+            subscribed[user] = (answer, ended, set()) if answer is not None else (state, since, unsure | {number} if verb == "subscribe" else unsure)
+        if answer is None or verb in ("flag", "expunge", "subscribe", "subscribed"):
             continue
         if verb in ("deliver", "append"):
             accepted[user].add(number)
@@ -154,6 +194,8 @@ def judge(run, count, faults):
                 count["mail: expunges that their node's fault undid"] += 1
             else:
                 found.append(("expunge", f"message {number} of {user} outlived its EXPUNGE on {host} at {ended}, which gave {answer}, beside {faults.during(began, ended)}"))
+    if subscribed and not count["mail: subscribe"]:
+        found.append(("unproven", "no subscription was confirmed"))
     for user in USERS:
         if len(last[user]) < 5 or not accepted[user]:
             found.append(("unproven", f"only {sorted(last[user])} read {user} back, after {len(accepted[user])} messages"))
@@ -171,5 +213,6 @@ if __name__ == "__main__":
         sys.exit(configure(*sys.argv[2:]))
     socket.setdefaulttimeout(6 if sys.argv[1] == "use" else 60)
     TAPE, NUMBERS, hosts = os.open("/mnt/work/tapes/mail.record", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644), itertools.count(1), sys.argv[3:]
-    for job in [(use, int(sys.argv[2]), hosts)] * CLIENTS if sys.argv[1] == "use" else [(read_back, host) for host in hosts]:
+    users = [(use, int(sys.argv[2]), hosts)] * CLIENTS + [(subscribe, int(sys.argv[2]), host) for host in hosts if SUBSCRIBES]
+    for job in users if sys.argv[1] == "use" else [(read_back, host) for host in hosts]:
         threading.Thread(target=job[0], args=job[1:]).start()

@@ -197,6 +197,18 @@ def expunge_in_vain(run):  # A message that is there at the end was expunged bef
         f.write(json.dumps([began - 2, began - 1, "expunge", host, user, pairs[0][1], [pairs[0][0], "", 1, False]]) + "\n")
 
 
+def undo_subscription(run: str) -> None:
+    entries = [json.loads(line) for line in open(run + "/mail.record")]
+    last = [entry for entry in entries if entry[2] == "subscribed" and entry[6] is not None][-1]
+    last[6] = sorted(set(last[6]) ^ {0})
+    open(run + "/mail.record", "w").writelines(json.dumps(entry) + "\n" for entry in entries)
+
+
+def lend_no_seat(run: str) -> None:
+    start = check.Machines(run).start
+    noted("all thin 1", start)(run), noted("3 power", start)(run)
+
+
 def noted(text, t=None):
     return lambda run: open(run + "/1.notes", "a").write(f"{t or check.Machines(run).end} {text}\n")
 
@@ -217,6 +229,8 @@ MORE_MUTATIONS = [
     ("mail", "a message is there twice", mail("last", lambda answer: answer[1].append(answer[1][0]))),
     ("mail", "a message is damaged", mail("last", lambda answer: answer[1].append([99999, -1]))),
     ("expunge", "a message outlives its EXPUNGE", expunge_in_vain),
+    ("subscribe", "a confirmed subscription is undone", undo_subscription),
+    ("unseated", "a lost server keeps its seats", lend_no_seat),
 ]
 
 
