@@ -39,6 +39,20 @@ impl Message {
         matches!(&self.0, Kind::Replication(message) if message.is_heartbeat())
     }
 
+    /// Whether the message only keeps a session alive, which goes on while no call is made.
+    pub const fn is_renewal(&self) -> bool {
+        let Kind::Session(SessionMessage { body, .. }) = &self.0 else { return false };
+        match body {
+            Body::Request(Request::In(_, request)) => matches!(request, InSession::Renew { .. }),
+            Body::Response(
+                Response::In(_, response)
+                | Response::InAt(_, response, _)
+                | Response::InTerm(_, response, _),
+            ) => matches!(response, ToSession::Renewed { .. }),
+            _ => false,
+        }
+    }
+
     /// Whether the message is a chunk of a snapshot, which should not share a connection with records.
     pub fn is_chunk(&self) -> bool {
         matches!(&self.0, Kind::Replication(message) if message.is_chunk())

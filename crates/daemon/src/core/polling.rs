@@ -114,7 +114,7 @@ impl Poller {
         }
     }
 
-    /// Notes a turn that had a call or a message other than a heartbeat.
+    /// Notes a turn that had a call or a message other than a heartbeat or a session's renewal.
     pub fn note_traffic(&mut self, now: Instant) {
         self.policy.note_traffic(now);
     }

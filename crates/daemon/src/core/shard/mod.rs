@@ -360,7 +360,7 @@ impl Shard {
         for (from, wire) in messages.drain(..) {
             match wire {
                 Wire::Engine(message) => {
-                    has_traffic = true;
+                    has_traffic |= !message.is_renewal();
                     self.engine.handle_message(from, message);
                 }
                 Wire::Heartbeat(number, message) => {
