@@ -4,6 +4,9 @@
 //! caller itself, since waking a completion thread would cost as much. It hands over a large batch,
 //! and also a steady stream, which keeps a thread awake so that handing over is cheap.
 //!
+//! A machine with few cores has one such thread, which never polls and so takes only batches. A saturated
+//! engine thread would otherwise spend a sixth of its time on waking callers (`journal/work-per-call.md`).
+//!
 //! The threads share one queue. A woken process often takes the processor of the thread that woke
 //! it, and anything queued for that thread alone would wait until the process slept again. They never
 //! yield, and have a raised priority, since on a busy machine one that gives way stays off for long.
@@ -18,7 +21,9 @@ use std::time::Duration;
 
 use emberfs_types::Instant;
 
-/// A batch of more replies than this is handed over.
+/// The number of threads, if they may poll.
+const POLLING_THREADS: usize = 3;
+/// A batch of more replies than this is handed over to those.
 const FEW: usize = 4;
 /// So many replies in a period are a steady stream.
 const STREAM: usize = 150;
@@ -44,6 +49,26 @@ impl Reply {
     }
 }
 
+/// Which completion threads a node has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Kind {
+    #[default]
+    None,
+    Sleeping,
+    Polling,
+}
+
+impl Kind {
+    /// Whether to hand over a batch, after a period that had `lately` replies.
+    const fn takes(self, batch: usize, lately: usize) -> bool {
+        match self {
+            Self::None => false,
+            Self::Sleeping => batch > 1,
+            Self::Polling => batch > FEW || (batch > 0 && lately >= STREAM),
+        }
+    }
+}
+
 /// A node's completion threads.
 pub struct Completions {
     queue: Arc<Queue>,
@@ -53,6 +78,7 @@ pub struct Completions {
 /// A channel's receiver would yield before it sleeps.
 #[derive(Default)]
 struct Queue {
+    kind: Kind,
     state: Mutex<State>,
     /// Whether there are replies, for the thread that polls.
     has_replies: AtomicBool,
@@ -69,8 +95,13 @@ struct State {
 }
 
 impl Completions {
-    pub fn start(count: usize) -> io::Result<Self> {
-        let queue = Arc::<Queue>::default();
+    pub fn start(kind: Kind) -> io::Result<Self> {
+        let queue = Arc::new(Queue { kind, ..Queue::default() });
+        let count = match kind {
+            Kind::None => 0,
+            Kind::Sleeping => 1,
+            Kind::Polling => POLLING_THREADS,
+        };
         let start = |_| {
             let queue = queue.clone();
             thread::Builder::new().name("completion".into()).spawn(move || run(&queue))
@@ -79,10 +110,10 @@ impl Completions {
         Ok(Self { queue, threads })
     }
 
-    /// Takes the replies, unless there are no threads or they are behind.
+    /// Takes the replies, unless the threads are behind.
     fn take(&self, replies: &mut Vec<Reply>) {
         let mut state = emberfs_spin::lock(&self.queue.state);
-        if self.threads.is_empty() || state.replies.len() >= QUEUE_MAX {
+        if state.replies.len() >= QUEUE_MAX {
             return;
         }
         // Replies that are still there show that the threads which are awake are not enough.
@@ -122,7 +153,10 @@ impl Queue {
     /// Waits for a reply. `None` once the queue is closed and empty.
     fn next(&self) -> Option<Reply> {
         let mut state = emberfs_spin::lock(&self.state);
-        if state.replies.is_empty() && !std::mem::replace(&mut state.is_polled, true) {
+        if self.kind == Kind::Polling
+            && state.replies.is_empty()
+            && !std::mem::replace(&mut state.is_polled, true)
+        {
             drop(state);
             emberfs_spin::poll(SPIN, std::hint::spin_loop, || {
                 self.has_replies.load(Relaxed).then_some(())
@@ -160,10 +194,54 @@ impl Replies {
             self.period_ends = now + PERIOD;
         }
         self.counts[0] += self.pending.len();
-        let is_worth_it = self.pending.len() > FEW || self.counts[1] >= STREAM;
-        if is_worth_it && !self.pending.is_empty() {
+        if completions.queue.kind.takes(self.pending.len(), self.counts[1]) {
             completions.take(&mut self.pending);
         }
         self.pending.drain(..).for_each(Reply::deliver);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsFd;
+
+    use emberfs_shm::{FileCall, OpenId, Outcome, Receiver, Request, Sender, now};
+    use emberfs_types::FileId;
+
+    use super::*;
+
+    #[test]
+    fn a_thread_that_sleeps_is_never_woken_for_one_reply() {
+        assert!(!Kind::Sleeping.takes(1, STREAM) && Kind::Sleeping.takes(2, 0));
+        assert!(Kind::Polling.takes(1, STREAM) && !Kind::Polling.takes(FEW, 0));
+        assert!(!Kind::None.takes(QUEUE_MAX, STREAM));
+    }
+
+    #[test]
+    fn every_kind_wakes_every_caller_of_every_batch() {
+        const NEVER: Duration = Duration::from_mins(1);
+        let sync = Request::File { file: FileId::ROOT, open: OpenId(1), call: FileCall::Sync };
+        let (mut receiver, log) = Receiver::create().unwrap();
+        let sender = Sender::map(log.as_fd()).unwrap();
+        for kind in [Kind::None, Kind::Sleeping, Kind::Polling] {
+            let (completions, mut replies) =
+                (Completions::start(kind).unwrap(), Replies::default());
+            for batch in 1..=FEW + 2 {
+                let began = now();
+                thread::scope(|scope| {
+                    for waiter in (0..batch).map(|_| sender.ask(&sync, &[]).unwrap()) {
+                        scope.spawn(move || waiter.sleep(NEVER));
+                    }
+                    // A caller that is not asleep yet needs no waking.
+                    thread::sleep(Duration::from_millis(20));
+                    while let Some(record) = receiver.take(now()).unwrap() {
+                        let wakeup = receiver.answer(record.slot.unwrap(), &Outcome::Done, &[]);
+                        replies.extend(wakeup.into_iter().map(Reply::Library));
+                    }
+                    replies.deliver(&completions, now());
+                });
+                assert!(now() - began < NEVER, "{kind:?} has not woken a batch of {batch}");
+            }
+        }
     }
 }

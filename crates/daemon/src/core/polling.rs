@@ -21,6 +21,7 @@ use emberfs_journal::FileJournal;
 use emberfs_types::Instant;
 use rustix::process::{Pid, getpriority_process, setpriority_process};
 
+use super::completion;
 use super::flusher::Flusher;
 
 /// How long a thread keeps polling after its last traffic. At 1,667 calls a second the mean gap is
@@ -44,7 +45,6 @@ const CORES_FOR_CORE: usize = 6;
 const TIME_SLICE: Duration = Duration::from_micros(300);
 const NICE: i32 = -10;
 const CORES_FOR_HELPERS: usize = 16;
-const COMPLETION_THREADS: usize = 3;
 
 /// Gives a thread that commits wait for a raised priority and a short time slice.
 ///
@@ -79,9 +79,15 @@ pub const fn busy_poll_limit(is_volatile: bool) -> Duration {
     Duration::from_micros(if is_volatile { 1000 } else { 100 })
 }
 
-/// The number of completion threads.
-pub fn completion_threads(polling: Polling) -> usize {
-    if helpers_may_poll(polling) { COMPLETION_THREADS } else { 0 }
+/// Which threads wake callers for the engine threads.
+pub fn completion_threads(polling: Polling) -> completion::Kind {
+    if helpers_may_poll(polling) {
+        completion::Kind::Polling
+    } else if cores() >= CORES_FOR_CORE {
+        completion::Kind::Sleeping
+    } else {
+        completion::Kind::None
+    }
 }
 
 fn cores() -> usize {
