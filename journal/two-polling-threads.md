@@ -16,4 +16,9 @@ Two threads do a fifth less work for the same calls, since they batch more and s
 **Only lowering the old limit from four threads to two was wrong.** Four threads still polled. Our reading: the second thread took shards up to 40%, and the first kept all the rest, so it soon counted as busy and started a third.
 That one then never left, because it merged only into a thread that had room for all its shards at once. The count of threads now follows from the node's whole load, and the shards are spread evenly over that many.
 
+**Counting only the time on a processor was wrong too.** That was harmless while four threads joined at 40%. But a thread that loses two fifths of its time to a hypervisor is full at 60%, so no third would ever have joined.
+We suspected it when a run at 150% of the load on an overbooked host fell behind, and the old build's did not. The balancer's own test then showed it. The averages now count how long the turns last, and bring in at most four threads.
+
+With every node loaded, these builds' turns took 1.9 cores, and three threads polled. A build with debug assertions and no inlining across crates keeps four at the normal load.
+
 **One thread cannot carry the load.** It falls behind in bursts, callers then sleep, and waking them takes another eighth of it. Its p99 was 0.1 to 0.4 s.

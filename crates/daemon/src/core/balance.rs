@@ -40,6 +40,8 @@ const EASY_THREADS: usize = 2;
 /// others would have less than the second figure without it.
 const FULL: u32 = 78;
 const FULL_MERGED: u32 = 70;
+/// Any threads beyond these join only in a burst, since the averages also count time that others have taken.
+const FULL_THREADS: usize = 4;
 /// An average follows the load with a lag of about this many periods.
 const AVERAGE_PERIODS: u32 = 16;
 
@@ -52,9 +54,12 @@ pub struct Load {
 }
 
 impl Load {
-    /// Ends a period that had this load.
-    pub const fn note(&mut self, load: u32) {
-        (self.last, self.sum) = (load, self.sum - self.sum.div_ceil(AVERAGE_PERIODS) + load);
+    /// Ends a period in which the shard's turns `ran` for this share of the time, and `lasted` for that.
+    ///
+    /// A thread that the scheduler or a hypervisor holds up is full long before it has run for a whole
+    /// period. So the average goes by how long the turns lasted.
+    pub const fn note(&mut self, ran: u32, lasted: u32) {
+        (self.last, self.sum) = (ran, self.sum - self.sum.div_ceil(AVERAGE_PERIODS) + lasted);
     }
 
     const fn average(self) -> u32 {
@@ -147,9 +152,9 @@ impl Balancer {
         (total.div_ceil(limit) as usize).max(EASY_THREADS).min(self.loads.len())
     }
 
-    /// The thread with the least average load, of those that are needed.
-    fn least_busy(&self, limit: u32) -> Option<usize> {
-        let others = (0..self.threads_needed(limit)).filter(|&it| it != self.me);
+    /// The other thread with the least average load, of the first `count`.
+    fn least_busy(&self, count: usize) -> Option<usize> {
+        let others = (0..count).filter(|&it| it != self.me);
         others.min_by_key(|&it| self.average_of(it))
     }
 
@@ -160,7 +165,7 @@ impl Balancer {
         if average - averages.iter().max()? < MARGIN {
             return None;
         }
-        let to = self.least_busy(FULL)?;
+        let to = self.least_busy(self.threads_needed(FULL).min(FULL_THREADS))?;
         let gap = average.saturating_sub(self.average_of(to));
         let room = 1..=gap.saturating_sub(MARGIN);
         let fitting = (0..averages.len()).filter(|&at| room.contains(&averages[at]));
@@ -171,8 +176,8 @@ impl Balancer {
     fn leave(&mut self, averages: &[u32]) -> Option<Move> {
         let has_room =
             |&to: &usize| averages.first().is_some_and(|it| self.average_of(to) + it <= BUSY);
-        let to = self.least_busy(FULL_MERGED).filter(has_room).filter(|_| self.busy_periods == 0);
-        self.once_quiet(to)
+        let to = self.least_busy(self.threads_needed(FULL_MERGED)).filter(has_room);
+        self.once_quiet(to.filter(|_| self.busy_periods == 0))
     }
 
     /// Moves the first shard, once there has been a place for it in enough periods in a row.
@@ -211,14 +216,15 @@ impl Balancer {
 mod tests {
     use super::*;
 
-    /// Threads, each with the shards that it runs, and the load of each shard.
-    struct Node(Vec<(Balancer, Vec<usize>)>, [Load; 9]);
+    /// Threads, each with the shards that it runs, the load of each shard, and the percentage of the time
+    /// that is stolen from them.
+    struct Node(Vec<(Balancer, Vec<usize>)>, [Load; 9], u32);
 
     impl Node {
         fn new(threads: usize) -> Self {
             let mut all: Vec<_> = Balancer::for_threads(threads).map(|it| (it, vec![])).collect();
             all[0].1.extend(0..9);
-            Self(all, Default::default())
+            Self(all, Default::default(), 0)
         }
 
         /// Runs for a second, with shards that want these loads. Returns how many moves were made in
@@ -233,7 +239,8 @@ mod tests {
                 let Some((balancer, shards)) = self.0.get_mut(thread) else { continue };
                 let total = shards.iter().map(|&it| demands[it]).sum::<u32>().max(100);
                 for &shard in shards.iter() {
-                    self.1[shard].note(demands[shard] * 100 / total);
+                    let lasted = demands[shard] * 100 / total;
+                    self.1[shard].note(lasted * (100 - self.2) / 100, lasted);
                 }
                 let loads: Vec<_> = shards.iter().map(|&it| self.1[it]).collect();
                 if let Some(Move { shard, to }) = balancer.decide(&loads, 0, has_spare_core) {
@@ -278,6 +285,14 @@ mod tests {
         let mut node = Node::new(9);
         node.run_with([0, 15, 15, 15, 15, 15, 15, 15, 15], true);
         assert_eq!(node.counts()[..3], [5, 4, 0]);
+    }
+
+    #[test]
+    fn threads_that_are_full_because_they_are_held_up_get_help_within_a_limit() {
+        let mut node = Node::new(9);
+        node.2 = 40;
+        node.run_with([0, 50, 50, 50, 50, 50, 50, 50, 50], true);
+        assert_eq!(node.counts().iter().filter(|&&it| it > 0).count(), FULL_THREADS);
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! and also a steady stream, which keeps a thread awake so that handing over is cheap.
 //!
 //! A machine with few cores has one such thread, which never polls and so takes only batches. A saturated
-//! engine thread would otherwise spend a sixth of its time on waking callers (`journal/work-per-call.md`).
+//! engine thread would otherwise spend a fifth of its time on waking callers (`journal/work-per-call.md`).
 //!
 //! The threads share one queue. A woken process often takes the processor of the thread that woke
 //! it, and anything queued for that thread alone would wait until the process slept again. They never

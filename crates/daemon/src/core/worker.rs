@@ -275,23 +275,21 @@ impl Worker {
 
     fn end_period(&mut self, now: Instant, has_spare_core: bool) {
         let period = now - std::mem::replace(&mut self.period_began, now);
-        // Time in which the thread was preempted does not count as load, since another thread would
-        // do no better.
+        // Time in which the thread was preempted does not make a burst, which could take every core.
         let cpu_before = std::mem::replace(&mut self.cpu_time, thread_cpu_time());
         let spent: Vec<_> = self.shards.iter().map(|it| self.pool.take_spent(it.id)).collect();
         let dispatching = std::mem::take(&mut self.dispatching);
         let busy = (spent.iter().sum::<Duration>() + dispatching).min(period);
         let on_cpu = self.cpu_time.saturating_sub(cpu_before).div_duration_f64(busy).min(1.0);
-        let load = |spent: Duration| {
-            (spent.mul_f64(on_cpu).as_nanos() * 100).div_ceil(period.as_nanos()) as u32
-        };
+        let percent = |spent: Duration| (spent.as_nanos() * 100).div_ceil(period.as_nanos()) as u32;
+        let load = |spent: Duration| percent(spent.mul_f64(on_cpu));
         let (mut fixed, mut loads) = (load(dispatching), Vec::new());
         for (shard, mut spent) in self.shards.iter_mut().zip(spent) {
             // Every path through the mount starts in the first shard, so it stays with the dispatcher.
             if shard.id == ShardId::FIRST {
                 fixed += load(std::mem::take(&mut spent));
             }
-            shard.load.note(load(spent));
+            shard.load.note(load(spent), percent(spent).min(100));
             loads.push(shard.load);
         }
         if let Some(Move { shard, to }) = self.balancer.decide(&loads, fixed, has_spare_core) {
