@@ -2,7 +2,7 @@
 
 > - **Problem.** Two thirds of a server's calls change nothing, and a commit queued behind them in each of its three turns.
 > - **Decision.** Such calls wait in their shard until a pass over the thread's shards finds nothing else, or for at most 300 µs.
-> - **Result.** A tenth off the p90 of a write and fsync on tmpfs. The p99 moves by less than it varies between runs.
+> - **Result.** On a quiet host, 5% off the median of a write and fsync on tmpfs, a sixth off its p90, and 8 to 24% off its p99.
 
 Times are in µs, under `bench server` with journals on tmpfs, on a virtual machine with 32 processors that ran nothing else. Its host had other tenants.
 The builds had `opt-level = 2` and no link-time optimization. Variants alternated every 200 ms within a run.
@@ -21,12 +21,14 @@ A call whose process still waits for it has no order with any other, so it may b
 
 | p50 / p90 / p99 | not deferred | for up to 1 ms | for up to 300 µs |
 | --- | --- | --- | --- |
+| **two engine threads, on a quiet host** | 233 / 422 / 882 | | 221 / 359 / 807 |
+| two or three, on a slower one | 276 / 502 / 1,220 | | 262 / 420 / 925 |
 | four engine threads | 271 / 425 / 731 | 263 / 390 / 661 | |
 | three, on a host with other work | 288 / 495 / 1,130 | 275 / 447 / 2,086 | 282 / 476 / 1,656 |
 | three, on disk | 949 / 1,327 / 2,225 | 952 / 1,330 / 2,033 | |
 | twice the load | 291 / 510 / 1,271 | 279 / 468 / 1,988 | |
 | every node loaded, on a busy host | 440 / 2,013 / 10,694 | 429 / 1,477 / 9,123 | |
-| the other actions' p50 / p99, in the first row | 220 / 1,717 | 229 / 1,822 | |
+| the other actions' p50 / p99, with four threads | 220 / 1,717 | 229 / 1,822 | |
 | 64 appenders flat out, thousands a second | 50.5, 51.2, 48.1 | 40.7, 46.2, 46.2 | 50.2, 51.5 |
 
 **We expected a longer limit to be free. It cost a saturated node a tenth of its throughput**, since each commit then gets a turn and a send to itself. At 300 µs that loss is gone.
