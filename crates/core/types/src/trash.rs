@@ -181,7 +181,7 @@ fn under_a_hold_a_removed_file_waits_for_its_backup_without_limit() {
     let removal = Removal { span: 0..9, time, dir, inode, kind: Kind::File, is_empty: false, name };
     let has_expired = |run, saved_tail| {
         let mark = Some(TrashMark { run, time, offset: 0 });
-        Trash { mark, saved_tail, ..Trash::default() }.has_expired(&removal, later)
+        Trash { saved_tail, mark, ..Trash::default() }.has_expired(&removal, later)
     };
     assert!(
         has_expired(1, 0) && !has_expired(TrashMark::HOLD, 0) && has_expired(TrashMark::HOLD, 9)
