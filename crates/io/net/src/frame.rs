@@ -8,6 +8,8 @@
 //!
 //! The version is the sender's [`ClusterVersion`]. The checksum is the exclusive or of the version
 //! and the message's CRC32C. Under TLS it is zero, since every record is authenticated already.
+//!
+//! Since version 5 a frame may hold [`padding`] instead of a message.
 
 use emberfs_types::Version;
 use postcard::ser_flavors::Size;
@@ -20,6 +22,10 @@ use crate::{ClusterVersion, VersionError};
 /// The most bytes in one encoded message.
 pub const FRAME_MAX: usize = 8 << 20;
 const HEADER: usize = 8;
+/// What a frame of padding has in place of a version, and its length, which fills a jumbo packet.
+const PADDING: Version = Version(u8::MAX);
+const PADDING_BYTES: usize = 9216;
+
 /// A buffer that a burst has grown beyond this is given back once it is empty.
 const BUFFER_KEPT: usize = 4 << 20;
 
@@ -58,7 +64,18 @@ fn encode(message: &impl Serialize, version: Version, checked: bool, bytes: &mut
     let start = bytes.len();
     bytes.extend_from_slice(&[0; HEADER]);
     postcard::to_io(message, &mut *bytes).expect("a message can be encoded");
-    let (header, body) = bytes[start..].split_at_mut(HEADER);
+    fill_in_header(&mut bytes[start..], version, checked);
+}
+
+/// A frame that is too long for one small packet, and that the receiver skips.
+pub fn padding(checked: bool) -> Vec<u8> {
+    let mut frame = vec![0; HEADER + PADDING_BYTES];
+    fill_in_header(&mut frame, PADDING, checked);
+    frame
+}
+
+fn fill_in_header(frame: &mut [u8], version: Version, checked: bool) {
+    let (header, body) = frame.split_at_mut(HEADER);
     header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
     header[3] = version.0;
     header[4..].copy_from_slice(&checksum(checked, version, body).to_le_bytes());
@@ -87,6 +104,11 @@ impl Outbox {
             self.deferred_len += HEADER + length;
         }
         Ok(HEADER + length)
+    }
+
+    /// Adds [`padding`] between two messages.
+    pub fn pad(&mut self, checked: bool) {
+        self.bytes.extend(padding(checked));
     }
 
     /// How many bytes are waiting.
@@ -149,7 +171,7 @@ impl Decoder {
             if self.partial.is_empty()
                 && let Some((frame, rest)) = bytes.split_at_checked(needed(bytes)?)
             {
-                deliver(self.decode(frame)?, frame.len());
+                self.decode(frame, &mut deliver)?;
                 bytes = rest;
                 continue;
             }
@@ -158,7 +180,7 @@ impl Decoder {
             self.partial.extend_from_slice(piece);
             bytes = rest;
             if self.partial.len() == needed(&self.partial)? {
-                deliver(self.decode(&self.partial)?, self.partial.len());
+                self.decode(&self.partial, &mut deliver)?;
                 self.partial.clear();
                 self.partial.shrink_to(BUFFER_KEPT);
             }
@@ -166,20 +188,27 @@ impl Decoder {
         Ok(())
     }
 
-    fn decode<M: DeserializeOwned>(&self, frame: &[u8]) -> Result<M, BadFrame> {
+    fn decode<M: DeserializeOwned>(
+        &self,
+        frame: &[u8],
+        deliver: &mut impl FnMut(M, usize),
+    ) -> Result<(), BadFrame> {
         let (header, body) = frame.split_at(HEADER);
         let version = Version(header[3]);
         if header[4..] != checksum(self.checked, version, body).to_le_bytes() {
             return Err(BadFrame::Checksum);
         }
-        if version > self.version.get() {
+        if version == PADDING {
+            return Ok(());
+        } else if version > self.version.get() {
             self.version.check_peer(version)?;
             self.version.raise(version)?;
         }
-        match postcard::take_from_bytes(body) {
-            Ok((message, [])) => Ok(message),
-            _ => Err(BadFrame::Malformed),
-        }
+        let Ok((message, [])) = postcard::take_from_bytes(body) else {
+            return Err(BadFrame::Malformed);
+        };
+        deliver(message, frame.len());
+        Ok(())
     }
 }
 
@@ -258,6 +287,16 @@ mod tests {
             let stream = [&(body.len() as u64).to_le_bytes()[..], &body].concat();
             let (received, error) = decode(&stream, 7, false);
             prop_assert_eq!(error, received.is_empty().then_some(BadFrame::Malformed));
+        }
+    }
+
+    #[test]
+    fn padding_is_skipped_however_it_is_split() {
+        let sent = [(1, None, Vec::new()), (2, None, Vec::new())];
+        for (checked, piece) in [(true, 1), (true, 1 << 20), (false, 1448)] {
+            let [first, second] = [&sent[..1], &sent[1..]].map(|it| encode(it, checked));
+            let stream = [padding(checked), first, padding(checked), second].concat();
+            assert_eq!(decode(&stream, piece, checked), (sent.to_vec(), None));
         }
     }
 

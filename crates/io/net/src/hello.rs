@@ -146,6 +146,7 @@ fn golden() {
         .bytes("hello", node.hello(NodeId(3), Lane::Heartbeat))
         .bytes("query", query_hello("mail", NodeId(2), NodeId(3)))
         .bytes("frame", outbox.pending())
+        .bytes("padding", &crate::frame::padding(true)[..16])
         .text("shards", &format!("{shards:?}"))
         .check();
 }

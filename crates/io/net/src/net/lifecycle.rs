@@ -4,6 +4,10 @@
 //! piggybacked on replies. The end that first has a message to send dials. It sends its hello, and
 //! sends no message until it has the peer's hello, so a rejected connection loses nothing.
 //!
+//! A path that drops only large packets would let the small messages through, which renew leases, and
+//! none of the records. So padding follows each hello, and no connection opens on such a path. The
+//! heartbeats' connection is padded from time to time too, so that it ends if its path becomes one.
+//!
 //! A node listens on one port. Its first shard accepts each connection and checks the hello, and
 //! then hands the connection to the shard that the hello names.
 //!
@@ -23,7 +27,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Accepted, Net, deliver};
 use crate::connection::{self, Closed, Connection, Phase, Stream};
-use crate::frame::Decoder;
+use crate::frame::{Decoder, padding};
 use crate::hello::{HELLO_BYTES, Refusal};
 use crate::{Lane, Query, Tls};
 
@@ -319,7 +323,10 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
     }
 
     fn say_hello(&mut self, token: u64, to: NodeId, lane: Lane) -> Result<(), Closed> {
-        let hello = self.identity.hello(to, lane);
+        let mut hello = self.identity.hello(to, lane).to_vec();
+        if self.may_pad() {
+            hello.extend(padding(self.tls.is_none()));
+        }
         // Nothing was written before it, so a healthy socket has room.
         if self.connection(token).stream.write(&hello)? < hello.len() {
             return Err(Closed::TimedOut);

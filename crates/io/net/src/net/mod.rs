@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use emberfs_types::{Instant, NodeId};
+use emberfs_types::{Instant, NodeId, Version};
 use rustc_hash::FxHashMap;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use serde::Serialize;
@@ -26,6 +26,8 @@ use crate::{ClusterVersion, Endpoint, Lane, Query, Tls, Traffic};
 /// The most that is read from one connection at a time, so that none starves the others.
 const READ_MAX: usize = 256 << 10;
 const BULK_LASTS: Duration = Duration::from_millis(10);
+/// How often the heartbeats are padded, to show that large packets still get through.
+const PAD_EVERY: Duration = Duration::from_secs(5);
 const LISTEN_BACKLOG: i32 = 1024;
 
 /// Who a node is, and whom it knows.
@@ -170,6 +172,9 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         let mut due = mem::take(&mut self.due);
         due.retain(|&(peer, lane)| {
             if let Some(token) = self.peer(peer).link(lane).connection {
+                if lane == Lane::Heartbeat {
+                    self.pad_if_due(peer, now);
+                }
                 self.write(token, now);
             }
             let again = self.connect_if_needed(peer, lane, now);
@@ -270,6 +275,19 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
 
     fn connection(&mut self, token: u64) -> &mut Connection {
         self.connections.get_mut(&token).expect("the token's connection has not been closed")
+    }
+
+    fn may_pad(&self) -> bool {
+        self.identity.version.get() >= Version::V5
+    }
+
+    fn pad_if_due(&mut self, peer: NodeId, now: Instant) {
+        let (may_pad, checked) = (self.may_pad(), self.tls.is_none());
+        let Peer { links, pad_at, .. } = self.peer(peer);
+        if may_pad && now >= *pad_at {
+            *pad_at = now + PAD_EVERY;
+            links[Lane::Heartbeat as usize].outbox.pad(checked);
+        }
     }
 
     fn mark_due(&mut self, peer: NodeId, lane: Lane) {
