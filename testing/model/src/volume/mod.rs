@@ -38,7 +38,7 @@ pub enum Flaw {
     KeepRivals,
     /// A node that starts takes the epoch from its disk, and not from the map.
     TrustDiskForEpoch,
-    /// A copy seals an epoch while its promise stands.
+    /// A copy votes or wins while its promise stands.
     IgnorePromises,
     /// A node that starts does not wait out the promises that it may have made.
     ForgetPromises,
@@ -106,6 +106,9 @@ impl Volume {
         (0..3).map(Step::Compare).for_each(&mut offer);
         for epoch in 1..=state.map {
             offer(Step::Vote(epoch));
+            if self.leases {
+                offer(Step::Seal(epoch));
+            }
             (1..=state.epoch_owners[epoch].log.len)
                 .for_each(|len| offer(Step::Receive(epoch, len)));
             // The last epoch's lease has no successor to hold up.

@@ -42,7 +42,9 @@ pub enum Step {
     Deposed,
     /// Claims the next epoch in the map.
     Claim,
-    /// Seals an epoch for its candidate.
+    /// Seals an epoch, whatever it has promised.
+    Seal(Epoch),
+    /// Seals an epoch, and votes for its candidate.
     Vote(Epoch),
     /// Hears how much another node knows to be committed.
     Compare(usize),
@@ -85,6 +87,7 @@ impl Volume {
                 self.learn_epoch(node, state.map);
                 node.role = Role::Candidate;
             }
+            Step::Seal(epoch) => self.seal(state, me, epoch)?,
             Step::Vote(epoch) => self.vote(state, me, epoch)?,
             Step::Compare(other) => {
                 let settled = state.nodes[other].voter_state().committed;
@@ -184,13 +187,20 @@ impl Volume {
         Some(())
     }
 
-    /// `election/vote.rs`, `handle_vote_request` and `vote`. The seal's flush covers the records before it.
-    fn vote(self, state: &mut State, me: usize, epoch: Epoch) -> Option<()> {
+    /// `election/vote.rs`, `handle_vote_request` and `campaign`. The seal's flush covers the records before it.
+    fn seal(self, state: &mut State, me: usize, epoch: Epoch) -> Option<()> {
         state.find(Role::Candidate, epoch)?;
         let node = &mut state.nodes[me];
         self.learn_epoch(node, epoch);
-        (node.epoch == epoch && node.role == Role::Replica && self.is_free(node)).then_some(())?;
         node.flushed = node.log.len;
+        (node.epoch == epoch).then_some(())
+    }
+
+    /// `election/vote.rs`, `vote`.
+    fn vote(self, state: &mut State, me: usize, epoch: Epoch) -> Option<()> {
+        self.seal(state, me, epoch)?;
+        let node = &mut state.nodes[me];
+        (node.role == Role::Replica && self.is_free(node)).then_some(())?;
         node.said[epoch].vote = Some(node.voter_state());
         Some(())
     }

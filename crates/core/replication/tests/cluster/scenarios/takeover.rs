@@ -394,3 +394,19 @@ fn known_bug_a_takeover_on_a_slow_network_needs_only_one_claim() {
         assert!(claims == 1, "the takeover took {took:?} and {claims} claims");
     }
 }
+
+#[test]
+fn slow_disks_flush_their_seals_while_the_promises_run_out_and_nobody_wins_sooner() {
+    let mut world = running();
+    for node in [B, C] {
+        world.node(node).flush_time = ms(200);
+    }
+    world.run(ms(1000));
+    world.crash(A);
+    world.run(LEASE_TERM.saturating_sub(ms(110)));
+    for node in [B, C] {
+        assert_eq!(world.sealed(node, V), Epoch(2));
+        assert_eq!(status(&world, node).last.epoch, Epoch(1), "node {node} has seen a winner");
+    }
+    expect_primary(&mut world, &[B, C], ms(450));
+}
