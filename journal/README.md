@@ -105,6 +105,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Full journals: no deadlock, and no node left waiting](full-journals.md)
 - [Full and slow disks: carry on without them](sick-disks.md)
 - [Stragglers: a slow primary hands over](stragglers.md)
+- [Seal early, vote late](sealing-early.md)
 - [The primary's view of a volume](volume-tail.md)
 - [The shared area: where the contents of files live](shared-area.md)
 - [Cleaning segments](cleaning.md)
@@ -785,6 +786,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [H7-reload. A reload beside a hung disk kept calls without limit](bugs/h7-reload-on-a-hung-disk.md)
 - [Y22. A reload beside an unreachable primary fails calls on sound volumes](bugs/y22-reload-fails-sound-volumes.md)
 - [J15. Calls failed early when a second fault followed a first](bugs/j15-early-errors-at-a-second-fault.md)
+- [NC3. Volumes stopped if a link dropped only large packets](bugs/nc3-only-large-packets-are-lost.md)
 - [NC4. At a round trip of 500 ms, nodes could not connect](bugs/nc4-crossed-dials-on-a-slow-network.md)
 - [NC7. Many large reads overflowed a link's queue](bugs/nc7-reads-overflow-the-link.md)
 - [TC5, TC6 and TC8. An aborted change, a distant takeover, and a late freeze](bugs/tc5-tc6-tc8-limits-of-the-deadline.md)

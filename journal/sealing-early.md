@@ -1,0 +1,28 @@
+# Seal early, vote late
+
+> - **Problem.** With flushes of 200 ms, the first call after a primary's death succeeded after 5.7 s, and ten calls failed first (BJ4). The claim came at 1.85 s, and then nothing happened for a second.
+> - **Options.** Vote and commit the no-op record during that second, or only flush the seals.
+> - **Decision.** Only the seals. That call now succeeds after 4.5 s, with no error.
+
+A copy that hears of a claim already refuses the old primary. Its seal only makes that refusal durable, so it need not wait for the lease promise. The vote and the win still do.
+
+Voting early would gain more, but has three counterexamples:
+
+- A winner that steps down overwrites its own promise, and the next winner serves during the old lease.
+- The wait for an old lease that exists today assumes a dead predecessor, and ends its session at once.
+- Admission takes a copy that is still bound by a promise for one that has not voted.
+
+The model has a step `Seal`, which any copy may take at any time. It holds with that, and still fails if a copy votes or wins under a promise.
+
+A copy that restarts between its seal and its vote cannot vote in that epoch, since it has forgotten for whom it sealed. It has to wait a lease term anyway, and by then the candidate has claimed again.
+
+## Figures
+
+Each is one run of a build without LTO, on a busy machine.
+
+| | before | early seals | also without the first probe |
+| --- | --- | --- | --- |
+| BJ4: the first success after the death | 5.7 s, after ten errors | 4.5 s | 4.4 s |
+| TC6: writers that fail at a round trip of 240 ms, of 8 | TC6BASE | TC6SEAL | 1 |
+
+The last column had the winner stream its no-op record at once to a voter whose log ends where its own does, which saves a round trip. We dropped it: that is 1 ms among close sites, and it did not close TC6.
