@@ -36,7 +36,16 @@ Elections do not, since a cordon must never keep a volume down.
 
 Case MF3b cuts the power and the link of the server that leads twelve users, each of whom has a client that comes in by another server. Four wait in IDLE, four log in and four deliver, about ten times a second.
 The last was served again 3.1 to 3.6 s after the cut, in five runs with Dovecot 2.3.19, and after 3.4 s in one with 2.4.1. With the old examples none was within 25 s.
-That is a light load on one shared machine. Nobody has measured the storm of 10,000 clients that a real server's loss would bring.
+
+We then gave the same script eight clients that log in, eight that deliver, and many in IDLE, each with a user of its own. All three servers and the clients shared three cores of a busy machine, in a build without LTO. Each row is one run.
+
+| clients | seconds until the first was served | half | 90% | the last |
+| --- | --- | --- | --- | --- |
+| 200 | 3.4 | 4.3 | 5.1 | 5.4 |
+| 600 | 3.6 | 6.6 | 8.6 | 9.1 |
+
+So the target of 6 s held for 200 and not for 600. After the takeover the clients came back at about 100 a second in both runs. We take that for the cost of logins on three cores, but did not profile it.
+A real server's 10,000 clients would return through a thousand other servers, and be served by up to 32 new primaries. Nobody has measured that.
 
 ## What went wrong on the way
 

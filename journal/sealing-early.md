@@ -18,11 +18,14 @@ A copy that restarts between its seal and its vote cannot vote in that epoch, si
 
 ## Figures
 
-Each is one run of a build without LTO, on a busy machine.
+Each figure is one run of a build without LTO, on a busy machine.
 
 | | before | early seals | also without the first probe |
 | --- | --- | --- | --- |
 | BJ4: the first success after the death | 5.7 s, after ten errors | 4.5 s | 4.4 s |
-| TC6: writers that fail at a round trip of 240 ms, of 8 | TC6BASE | TC6SEAL | 1 |
+| TC6: writers that fail at a round trip of 240 ms, of 8 | 8 | 8 | 0, 1, 8, 8 |
+| the same at 200 ms | | | 0, 0, 1 |
 
-The last column had the winner stream its no-op record at once to a voter whose log ends where its own does, which saves a round trip. We dropped it: that is 1 ms among close sites, and it did not close TC6.
+The last column also has the winner stream its no-op record at once to a voter whose log ends where its own does, which saves a round trip. We kept it, since every handover gains that too.
+
+**Neither bug is closed.** TC6 now begins at about 200 ms instead of 180. What is left is the vote's way, the no-op record, the renewal of the session and the call with its commit. The route already asks the candidate while it waits, so no more can overlap without an early vote.
