@@ -54,6 +54,9 @@ The last column is from an earlier run of 8 s on quieter cores.
 
 The machine's load average was 73 to 87 on 32 cores, and nothing moved without a fault. The four seconds of evidence are now most of the time. A sound cluster sends no extra message.
 
+We also overloaded a whole cluster on three cores for 40 s: with 5,000 deliveries a second offered, which queued for up to 15 s, and with 30 and 100 spinning processes beside a lighter load.
+No volume moved, and `status` named no node.
+
 ## Tests, and an attack
 
 `scenarios/stragglers.rs` has the rules, `emberfs-sim --straggling` the limit of 10 s with real calls and among other faults, and cases SL1a and SL1b real nodes.
