@@ -28,4 +28,6 @@ Each figure is one run of a build without LTO, on a busy machine.
 
 The last column also has the winner stream its no-op record at once to a voter whose log ends where its own does, which saves a round trip. We kept it, since every handover gains that too.
 
-**Neither bug is closed.** TC6 now begins at about 200 ms instead of 180. What is left is the vote's way, the no-op record, the renewal of the session and the call with its commit. The route already asks the candidate while it waits, so no more can overlap without an early vote.
+With [the mirror](one-flush.md) too, BJ4 took 3.6 and 3.8 s. At flushes of 300 ms it took 4.4 s, and at 400 calls failed again (case BJ4b).
+
+**So neither bug is closed.** TC6 now begins at about 200 ms instead of 180. What is left is the vote's way, the no-op record, the renewal of the session and the call with its commit. The route already asks the candidate while it waits, so no more can overlap without an early vote.
