@@ -31,3 +31,8 @@ The last column also has the winner stream its no-op record at once to a voter w
 With [the mirror](one-flush.md) too, BJ4 took 3.6 and 3.8 s. At flushes of 300 ms it took 4.4 s, and at 400 calls failed again (case BJ4b).
 
 **So neither bug is closed.** TC6 now begins at about 200 ms instead of 180. What is left is the vote's way, the no-op record, the renewal of the session and the call with its commit. The route already asks the candidate while it waits, so no more can overlap without an early vote.
+
+## An attack
+
+An independent test made 21 takeovers on real nodes. Between 1.9 and 2.9 s into each, it killed or paused the voter or the candidate, or woke the primary. None of 50,000 reads was stale.
+It did not rewind a disk between the seal and the vote. It also checked the one fault test that had to change: Raft's figure 8 now cuts the rival off before it wins, since its record would otherwise have left.
