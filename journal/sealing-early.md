@@ -26,13 +26,19 @@ Each figure is one run of a build without LTO, on a busy machine.
 | TC6: writers that fail at a round trip of 240 ms, of 8 | 8 | 8 | 0, 1, 8, 8 |
 | the same at 200 ms | | | 0, 0, 1 |
 
-The last column also has the winner stream its no-op record at once to a voter whose log ends where its own does, which saves a round trip. We kept it, since every handover gains that too.
+With [the mirror](one-flush.md) too, BJ4 took 3.6 and 3.8 s. At flushes of 300 ms it took 4.4 s, and at 400 calls failed again (case BJ4b). Those runs also had the last column's change, which does next to nothing on loopback.
 
-With [the mirror](one-flush.md) too, BJ4 took 3.6 and 3.8 s. At flushes of 300 ms it took 4.4 s, and at 400 calls failed again (case BJ4b).
+**So neither bug is closed.** What is left of TC6 is the vote's way, a probe, the no-op record, the renewal of the session and the call with its commit. The route already asks the candidate while it waits.
 
-**So neither bug is closed.** TC6 now begins at about 200 ms instead of 180. What is left is the vote's way, the no-op record, the renewal of the session and the call with its commit. The route already asks the candidate while it waits, so no more can overlap without an early vote.
+## Not taken: no first probe
+
+In the last column the winner streams its no-op record at once to a voter whose log ends where its own does. That saves a round trip in every takeover and handover, and TC6 then begins at about 200 ms instead of 180.
+[sealing-early.patch](sealing-early.patch) has it. Among close sites it gains 1 ms, and one test fails with it: in `a_logged_write_that_has_been_given_up_does_not_turn_up_when_there_is_room` the replicas' journals fill 17 records before the primary's.
+We think that a replica writes its metadata once more, but did not confirm it.
+
+With the patch, seed 39 of `changes_of_unknown_outcome_hold_up_no_call_once_there_is_a_primary` failed too. That is the simulator's fault, and any change of timing can show it: a slow closer may rest for 24 s after an error, and a run waits only 20 s for its processes to end.
 
 ## An attack
 
 An independent test made 21 takeovers on real nodes. Between 1.9 and 2.9 s into each, it killed or paused the voter or the candidate, or woke the primary. None of 50,000 reads was stale.
-It did not rewind a disk between the seal and the vote. It also checked the one fault test that had to change: Raft's figure 8 now cuts the rival off before it wins, since its record would otherwise have left.
+Its build had the patch. It did not rewind a disk between the seal and the vote.
