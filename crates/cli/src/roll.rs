@@ -14,7 +14,7 @@ use clap::{Args, ValueEnum};
 use emberfs_admin as admin;
 use emberfs_types::{Member, MemberState, NodeId};
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::keys::Issuer;
 use crate::output::print_with;
@@ -55,13 +55,6 @@ enum Unit {
     Node,
     Rack,
     Site,
-}
-
-/// What is needed of a status, which may be another release's.
-#[derive(Deserialize)]
-struct Status {
-    node: NodeId,
-    uptime: Duration,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
@@ -172,10 +165,11 @@ impl Arguments {
 /// For how long a node's daemon has run, if it answers.
 fn uptime(member: &Member) -> Result<Option<Duration>> {
     let mut ask = on(member, "emberfs status --json")?;
-    let status = serde_json::from_slice::<Status>(
-        &ask.stdout(Stdio::piped()).stderr(Stdio::null()).output()?.stdout,
-    );
-    Ok(status.ok().filter(|it| it.node == member.node).map(|it| it.uptime))
+    let printed = ask.stdout(Stdio::piped()).stderr(Stdio::null()).output()?.stdout;
+    // It may be another release's, so only two fields are read.
+    let status = serde_json::from_slice::<Value>(&printed).ok();
+    let own = status.filter(|it| it["node"] == member.node.0);
+    Ok(own.and_then(|it| Duration::deserialize(&it["uptime"]).ok()))
 }
 
 fn must(member: &Member, line: &str) -> Result<()> {
