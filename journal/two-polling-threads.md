@@ -22,3 +22,16 @@ We suspected it when a run at 150% of the load on an overbooked host fell behind
 With every node loaded, these builds' turns took 1.9 cores, and three threads polled. A build with debug assertions and no inlining across crates keeps four at the normal load.
 
 **One thread cannot carry the load.** It falls behind in bursts, callers then sleep, and waking them takes another eighth of it. Its p99 was 0.1 to 0.4 s.
+
+## All three changes together
+
+The finished build alternated every 1.5 s with a switch that stood for the old behaviour: four threads, no deferred calls, and callers that [poll throughout](polling-near-the-end.md). **The host was overbooked in all three runs**, so these show only that nothing got much worse there.
+
+| | old | new |
+| --- | --- | --- |
+| tmpfs: p50 / p99 | 258 / 1,799; 255 / 1,069; 314 / 4,352 | 242 / 970; 267 / 1,176; 278 / 3,038 |
+| tmpfs: the node's cores | 4.4; 4.2; 4.2 | 2.5; 2.5; 3.0 |
+| disk: p50 / p99, in ms | 1.8 / 41; 4.8 / 62; 0.9 / 8.2 | 1.0 / 18; 3.3 / 44; 0.8 / 4.8 |
+| disk: the node's cores | 4.0; 3.9; 4.2 | 3.6; 4.4; 3.4 |
+
+In builds with debug assertions, on a quiet host, the old code and the new had p99s of 760 and 742 at the normal load, and of 1,194 and 1,253 at 150% of it. So a node carries no more under 1 ms than before.
