@@ -144,12 +144,15 @@ the exporter opened a scan for each file's extents, and the importer one for eac
 
 | change | exporter, µs a file | importer | files a second |
 | --- | --- | --- | --- |
-| before | 19 to 21 | 22 | 21,000 |
-| One scan of all extents; three seeks to show that a batch of 256 items is new; rows in key order | 2.6 | 4.1 | 129,000 |
-| A thin copy puts each chunk in place as the next arrives | 2.2 | 4.5 to 4.8 | 131,000 to 152,000 |
+| before | 23 to 26 | 26 to 29 | 18,000; 21,000 |
+| One scan of all extents; three seeks to show that a batch of 256 items is new; rows in key order | 2.3 to 3.1 | 4.5 to 5.9 | 120,000; 161,000 |
+| Short keys are built in one buffer | 2.0 to 2.6 | 5.5 to 5.9 | 124,000; 142,000 |
+| A thin copy puts each chunk in place as the next arrives | 3.1 | 5.7 to 5.8 | 158,000; 162,000 |
 
-These are `examples/transfer.rs` of `emberfs-rocks`, with a million files, on four cores of a machine whose load was about 100. The old code took 8 and 10 µs on a quieter one.
-The last change saves no processor time. It overlaps the two halves of the work, and puts the second under the pacer. A fifth of the importer's time was then in building keys, a part at a time, which is fixed too.
+These are two runs of `examples/transfer.rs` in `emberfs-rocks`, with a million files of three rows, on a quiet machine, without link-time optimization. The keys' share of a profile fell from 9% to 3%, which these times do not show.
+The last change saves no processor time. It overlaps the two halves of the work, and puts the second under the pacer. We blamed a busy machine for the remaining gap, wrongly: the quiet one was no faster.
+
+On real nodes, with four busy cores for all of them, 500,000 files took 8.4 s beside 1,000 fsyncs a second, whose p99 rose from 3.9 to 5.7 ms. That is one run, and misses both targets.
 
 A primary makes four thin copies at a time. They share one rate, so 48 at once would all be seated at the end, and would each pin a snapshot until then.
 
