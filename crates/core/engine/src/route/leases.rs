@@ -21,7 +21,7 @@ const SMALL: usize = 1 << 10;
 const GROUP_COMMIT_DELAY: Duration = Duration::from_micros(500);
 
 /// An unused lease is given back after this long. If this node then dies, it delays nobody.
-const IDLE: Duration = Duration::from_secs(3);
+pub(super) const IDLE: Duration = Duration::from_secs(3);
 
 impl Route {
     /// Answers a call without the primary, if a lease allows it.
@@ -155,7 +155,14 @@ impl Route {
         let mut covered = None;
         let current = current.filter(|_| shared.config.trusts_clock && !shared.is_stopping);
         for grant in grants {
+            let is_new = !self.cache.holds(grant.inode);
             if self.cache.accept(&grant, current.is_some(), shared.now) {
+                let times = (shared.now, shared.wall);
+                if is_new
+                    && let Some(end) = self.brief_leases.note(&grant, self.session.id(), times)
+                {
+                    shared.wake_at(end);
+                }
                 covered = covered.or(current.filter(|(call, _)| call.file.inode == grant.inode));
             } else if !self.cache.holds(grant.inode) {
                 declined.push(self.cache.disown(grant.inode, grant.number));
@@ -175,6 +182,9 @@ impl Route {
         self.ship_deferred(shared);
         let mut returns = Vec::new();
         for &(inode, number) in leases {
+            if self.cache.writable_size(inode).is_none() {
+                self.brief_leases.note_recall(shared.now);
+            }
             returns.extend(self.stop_using_lease(inode, number, shared));
         }
         self.send_returns(returns, shared);
@@ -191,6 +201,14 @@ impl Route {
     pub(super) fn return_idle_leases(&mut self, shared: &mut Shared) {
         let idle = self.cache.unused_for(IDLE, shared.now);
         self.give_back(idle, shared);
+    }
+
+    /// A lease that has meanwhile become a write lease is kept.
+    pub(super) fn return_brief_leases(&mut self, shared: &mut Shared) {
+        let mut ended = self.brief_leases.take_ended(shared.now);
+        ended.retain(|&inode| self.cache.writable_size(inode).is_none());
+        self.give_back(ended, shared);
+        shared.wake_at(self.brief_leases.deadline());
     }
 
     pub fn return_all_leases(&mut self, shared: &mut Shared) {

@@ -58,6 +58,30 @@ fn a_lease_that_comes_with_a_lock_does_not_overtake_a_logged_write() {
     assert_eq!(rig.call(later, READ), Ok(Reply::Data("new".into())));
 }
 
+/// Has `D` visit a file that has just been written, and returns how many leases the next write recalls.
+fn recalls_after_visits(rig: &mut Rig, visits: usize) -> u64 {
+    let writer = rig.create(A);
+    rig.call(writer, write("old")).unwrap();
+    let reader = rig.open(D, writer.file);
+    for _ in 0..visits {
+        assert_eq!(rig.call(reader, READ), Ok(Reply::Data("old".into())));
+        rig.run(Duration::from_millis(20));
+    }
+    let before = rig.status(A).counters.recalls;
+    rig.call(writer, write("new")).unwrap();
+    assert_eq!(rig.call(reader, READ), Ok(Reply::Data("new".into())));
+    rig.status(A).counters.recalls - before
+}
+
+#[test]
+fn after_one_recall_only_a_reader_that_comes_back_costs_a_writer_another() {
+    let mut rig = Rig::new();
+    assert_eq!(
+        [1, 1, 1, 2, 1].map(|visits| recalls_after_visits(&mut rig, visits)),
+        [1, 0, 0, 1, 0]
+    );
+}
+
 const SETTLE: Op = Op::Admin(AdminOp::Settle);
 
 /// Returns a caller on `B`, and a holder of a write lease on `D`.
