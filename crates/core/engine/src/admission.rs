@@ -50,12 +50,24 @@ const ENTRY_PER_BYTE: Duration = Duration::from_nanos(2);
 const MESSAGE_PER_BYTE: Duration = Duration::from_nanos(64);
 const MESSAGE_SHARES: usize = 32;
 
+/// Distance delays a commit, but makes no queue. So a message's share that this node has flushed delays the next
+/// for at most as long as a near commit takes (`journal/large-messages-at-a-distance.md`).
+const NEAR_COMMIT: Duration = Duration::from_micros(400);
+/// More uncommitted shares than this show that a link or a replica is slow, and not only far.
+const MESSAGE_IN_FLIGHT: usize = 4;
+
 /// The refill rate of each process's token bucket: 2 MB/s, or ten times what a mailbox process
 /// writes. A process is a *heavy* writer while it is more than half a share ahead of that rate.
 const LIGHT_PER_BYTE: Duration = Duration::from_nanos(500);
 
 /// A write's record is sent within this time, even if no `fsync` follows.
 const SENT_WITHIN: Duration = Duration::from_micros(500);
+
+/// The bytes of the led volumes' records that are not yet committed, and those that this node has yet to flush.
+pub(crate) struct Backlog {
+    pub uncommitted: usize,
+    pub unflushed: usize,
+}
 
 /// What enters next.
 enum Admitted {
@@ -85,6 +97,7 @@ pub(crate) struct Admission {
     throttle_ends: Instant,
     /// When the last share stops delaying the next one, even if it has not committed.
     share_ends: Instant,
+    share_began: Instant,
     /// When the shares so far would have entered at [`MESSAGE_PER_BYTE`], and whether that was far off.
     shares_paid: Instant,
     is_stream: bool,
@@ -102,7 +115,7 @@ impl Default for Admission {
 impl Admission {
     fn with_share(share: usize) -> Self {
         let (paid, held, admitted, pause_ends, throttle_ends, share_ends) = Default::default();
-        let (light_sent, share_sent) = Default::default();
+        let (light_sent, share_sent, share_began) = Default::default();
         Self {
             share,
             paid,
@@ -111,6 +124,7 @@ impl Admission {
             pause_ends,
             throttle_ends,
             share_ends,
+            share_began,
             shares_paid: Instant::default(),
             is_stream: false,
             light_sent,
@@ -162,12 +176,17 @@ impl Admission {
         }
     }
 
-    /// Makes the next share due now, if few enough bytes are uncommitted. `uncommitted` is called
+    /// Brings the next share forward, if few enough bytes are on their way. `backlog` is called
     /// only if a write is held.
-    pub fn look_ahead(&mut self, uncommitted: impl FnOnce() -> usize) {
+    pub fn look_ahead(&mut self, backlog: impl FnOnce() -> Backlog) {
+        let Some(Backlog { uncommitted, unflushed }) = (!self.held.is_empty()).then(backlog) else {
+            return;
+        };
         let limit = if self.is_stream { SHARES_IN_FLIGHT * self.share } else { self.share / 2 };
-        if !self.held.is_empty() && uncommitted() < limit {
+        if uncommitted < limit {
             self.share_ends = Instant::default();
+        } else if unflushed < limit && uncommitted < MESSAGE_IN_FLIGHT * self.share {
+            self.share_ends = self.share_ends.min(self.share_began + NEAR_COMMIT);
         }
     }
 
@@ -200,7 +219,7 @@ impl Admission {
                 self.held.push_front(held);
             }
         }
-        (self.pause_ends, self.share_sent) = (None, now + SENT_WITHIN);
+        (self.pause_ends, self.share_began, self.share_sent) = (None, now, now + SENT_WITHIN);
         let message = MESSAGE_PER_BYTE * (MESSAGE_SHARES * self.share) as u32;
         let owed = self.shares_paid - now + MESSAGE_PER_BYTE * bytes as u32;
         (self.shares_paid, self.is_stream) = (now + owed.min(2 * message), owed > message);
@@ -236,6 +255,14 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     pub fn admit_share(&mut self) {
         self.admission.admit_share(self.shared.now);
         self.take_admitted();
+    }
+
+    pub(crate) fn look_ahead_for_shares(&mut self) {
+        let (led, replicator) = (&self.primaries, &self.replicator);
+        self.admission.look_ahead(|| Backlog {
+            uncommitted: led.keys().map(|&it| replicator.uncommitted(it)).sum(),
+            unflushed: led.keys().map(|&it| replicator.unflushed(it)).sum(),
+        });
     }
 
     /// Uses another size of share, so that tests can treat small writes as large ones.
@@ -317,10 +344,22 @@ mod tests {
         let (admission, now) = (&mut in_a_stream(), START + Duration::from_secs(1));
         assert_eq!(turn(admission, now, [write(1, 9 * SHARE), write(2, LIGHT)]), [2]);
         for (uncommitted, enters) in [(0, true), (SHARE, false), (LIGHT, true)] {
-            admission.look_ahead(|| uncommitted);
+            admission.look_ahead(|| Backlog { uncommitted, unflushed: uncommitted });
             assert_eq!(turn(admission, now + PAUSE, []) == [FRAGMENT], enters);
         }
         assert_eq!(turn(admission, now + Duration::from_millis(3), []), [FRAGMENT]);
+    }
+
+    #[test]
+    fn far_replicas_delay_a_large_message_no_longer_than_near_ones_unless_they_fall_behind() {
+        let (admission, mut now) = (&mut Admission::default(), START + PAUSE);
+        assert_eq!(turn(admission, START, [write(1, 9 * SHARE), write(2, LIGHT)]), [2]);
+        for shares in 1..=MESSAGE_IN_FLIGHT {
+            assert_eq!(turn(admission, now, []), [FRAGMENT]);
+            admission.look_ahead(|| Backlog { uncommitted: shares * SHARE, unflushed: 0 });
+            now = now + NEAR_COMMIT;
+            assert_eq!(admission.deadline() == now, shares < MESSAGE_IN_FLIGHT);
+        }
     }
 
     #[test]
@@ -343,7 +382,7 @@ mod tests {
         let admission = &mut in_a_stream();
         assert_eq!(turn(admission, START, [write(1, 9 * SHARE), write(2, LIGHT)]), [2]);
         for (uncommitted, enters) in [(0, true), (SHARE, true), (2 * SHARE, false), (SHARE, true)] {
-            admission.look_ahead(|| uncommitted);
+            admission.look_ahead(|| Backlog { uncommitted, unflushed: uncommitted });
             assert_eq!(turn(admission, START + PAUSE, []) == [FRAGMENT], enters);
         }
     }

@@ -118,8 +118,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             let deadline = self.replicator.turn(self.shared.now);
             if !self.settle() {
                 self.renew_cached();
-                let led = self.primaries.keys();
-                self.admission.look_ahead(|| led.map(|&it| self.replicator.uncommitted(it)).sum());
+                self.look_ahead_for_shares();
                 return deadline.min(self.shared.wake).min(self.writers.plan_search());
             }
         }

@@ -91,6 +91,12 @@ impl<J: Journal> Replicator<J> {
         self.copies.all.get(&volume).map_or(0, weight) as usize
     }
 
+    /// The bytes of a volume's records that this node has yet to flush.
+    pub fn unflushed(&self, volume: VolumeId) -> usize {
+        let weight = |copy: &VolumeCopy| copy.log.weight(copy.log.flushed(), copy.log.last().index);
+        self.copies.all.get(&volume).map_or(0, weight) as usize
+    }
+
     /// How hard to hold back the volume's writers, from 0 (not at all) to 1 (stop them).
     pub fn pressure(&self, volume: VolumeId) -> f64 {
         self.bottleneck(volume).1
