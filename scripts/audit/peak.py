@@ -15,12 +15,14 @@ from typing import Any
 import observer
 import outage
 import usage
-from common import MOUNT, Site, wait_for
+from common import MOUNT, Site, run, wait_for
+from rack import VOLUMES_PER_NODE
 
 FLOOR_PORT = 7610
 WRITES_PER_SECOND = 3100
 # Each makes one call at a time, so fewer would limit the rate where a round trip takes 10 ms.
 PROCESSES = 256
+CREATE_APART_SECONDS = 0.2
 WARMUP_SECONDS = 2
 # From the last server's being ready until the start. They probe their idle disks and links meanwhile.
 LEAD_SECONDS = 5
@@ -34,6 +36,13 @@ def prepare_peak(site: Site, *enroll_options: str) -> None:
     os.chdir(site.work)
     (site.work / "run.json").write_text("{}")
     observer.enroll(site, " ".join(enroll_options))
+
+
+def create_own_volumes(site: Site) -> None:
+    """Runs on every server, a few at a time. One server would take minutes to create a large fleet's."""
+    time.sleep(site.servers.index(site.host) * CREATE_APART_SECONDS)
+    paths = [MOUNT / f"{site.node}-{number}" for number in range(VOLUMES_PER_NODE)]
+    run("emberfs", "volume", "create", "--resume", f"--primary={site.node}", *paths)
 
 
 def neighbour(site: Site, step: int) -> str:
@@ -132,4 +141,4 @@ def peak_table(site: Site, name: str, seconds: str) -> None:
     raise SystemExit(len(reports) < len(site.servers) or bool(wrong))
 
 
-VERBS = [prepare_peak, peak, peak_table]
+VERBS = [prepare_peak, create_own_volumes, peak, peak_table]

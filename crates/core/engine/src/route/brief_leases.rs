@@ -19,7 +19,7 @@ const BRIEF: Duration = Duration::from_millis(5);
 /// A file that has not changed for this many seconds is unlikely to change during an ordinary lease.
 const LATELY_SECONDS: i64 = 30;
 /// How long leases may be brief after a recall.
-const WARY_FOR: Duration = Duration::from_secs(60);
+const WARY_FOR: Duration = Duration::from_mins(1);
 /// Beyond this many visits in [`IDLE`], leases are ordinary.
 const VISITS_MAX: usize = 1 << 14;
 
