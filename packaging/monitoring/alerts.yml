@@ -153,8 +153,8 @@ groups:
           action: "Run `emberfs status` on its primary. Runbook: A backup is overdue or damaged."
       - alert: EmberfsBackupUnsound
         expr: >-
-          min by (volume, path) (emberfs_volume_backup_damaged_objects) > 0
-          or min by (volume, path) (emberfs_volume_backup_check_overdue) == 1
+          max by (volume, path) (emberfs_volume_backup_damaged_objects) > 0
+          or max by (volume, path) (emberfs_volume_backup_check_overdue) == 1
         for: 2h
         labels: {severity: warning}
         annotations:

@@ -107,14 +107,14 @@ const TRAFFIC: &[Family<Traffic>] = &[
 const BACKUP: &[Family<VolumeBackup>] = &[
     ("volume_backup_age_seconds", "The age of the volume's last good backup. It is infinite if there is none.", |it| it.age_seconds.map_or(f64::INFINITY, |age| age as f64)),
     ("volume_backup_overdue", "Whether the volume has had no good backup for three intervals of the schedule.", |it| it.overdue.into()),
+    ("volume_backup_check_overdue", "Whether some object of the volume's last backup has gone unread for a week longer than it should.", |it| it.check.as_ref().is_some_and(|it| it.overdue).into()),
+    ("volume_backup_damaged_objects", "The objects of the volume's last backup that were found missing or damaged.", |it| it.check.as_ref().map_or(0.0, |it| it.damaged_objects as f64)),
 ];
 
 #[rustfmt::skip]
 const BACKUP_CHECK: &[Family<VolumeCheck>] = &[
     ("volume_backup_checked_ratio", "The share of the volume's last backup that it wrote, or that has been found sound since it began.", |it| f64::from(it.percent) / 100.0),
     ("volume_backup_check_age_seconds", "The time within which each object of the volume's last backup has been written or read.", |it| it.age_seconds as f64),
-    ("volume_backup_check_overdue", "Whether some object of the volume's last backup has gone unread for a week longer than it should.", |it| it.overdue.into()),
-    ("volume_backup_damaged_objects", "The objects of the volume's last backup that were found missing or damaged.", |it| it.damaged_objects as f64),
 ];
 
 #[rustfmt::skip]
