@@ -38,8 +38,35 @@ Confinement was no better on the whole, would take a quarter of the processors f
 What we kept also yields in every read of a snapshot, which covers backups, exports, scrubs and `fsck`, and while it copies or frees a table. A compaction yields through a compaction filter that keeps every row.
 On a machine with no spare processor callers do not yield, so only digestion does, as before.
 
+## What we kept, on a quiet host
+
+These variants alternated every 120 ms, at 70% of the load, on 400,000 files. In the traced run, compactions used 0.94 cores. The waits are callers', of over 100 µs each, behind background threads.
+
+| | waits, in ms a second | of which behind compaction; digestion | p99, traced for 9 s | p99, in the next 20 s |
+| --- | --- | --- | --- | --- |
+| as it was | 310 | 144; 72 | 1,487 | 996 |
+| background threads yield back | 127 | 6; 87 | 1,142 | 781 |
+| **so does digestion, for each row and around each batch** | **58** | 4; 31 | **918** | 787 |
+| and it writes 32 KB at a time, not 128 | 54 | 6; 38 | 975 | 775 |
+
+An earlier run had 269 ms and 108 for the first two rows. Its p99s were 992 and 1,183 without backups, which is the wrong way round, and 1,411 and 997 beside them. So single p99s are noisy, and the waits are the firmer figure.
+The sweep of `/proc` for inotify watches cost callers 26 ms a second, and now yields too. That was not measured again.
+
+We aimed for 1.3 times a quiet store's p99. With compactions at 0.94 cores it was 1.2 times that of the calmer 20 s, where it had been 1.5. But those were not free of background work, so **the target is not shown to be met**.
+
+## On disk
+
+With journals and stores on the one disk, and 70% of the load, the p99 was 1,937 as it was and 1,610 with background threads that yield back. Writeback in steps of 64 KB gave 1,715, and was dropped.
+A trace of the block layer charged the slowest 1%, whose mean was 4,058, like this. The disk was busy for two thirds of the time, nearly all of it with the three journals.
+
+| the caller started late | flushes of the disk's cache | the journals' writes | inodes | the index's flush | writeback |
+| --- | --- | --- | --- | --- | --- |
+| 1,981 | 840 | 593 | 117 | 83 | 66 |
+
+So background writes are under a tenth of the disk's part. That trace lasted 6 s, and met no trim and no compaction. Without a journal of its own, ext4 also writes the journal's inode in about one flush of eight.
+
 ## What is left
 
 - The index's flush calls no code of ours, so it does not yield. Nor do a backup's compression and encryption.
 - **A caller can still yield to any other program.** With every background thread confined, the slowest 1% beside backups were waits behind the `emberfs backup run` command.
-- Ageing and rebuilds were not traced again, and no run had 50 million files.
+- Ageing and rebuilds were not traced again, and no run had 50 million files, or a release build.

@@ -41,7 +41,7 @@ Release 0.5 cannot mend, so mirrors begin at version 5. `status` and `emberfs_jo
 
 ## What it gains, and what it costs
 
-These are µs, p50 / p99, on a virtual machine with 32 processors whose host was busy. Variants alternated within one run.
+These are µs, p50 / p99, on a virtual machine with 32 processors whose host was busy unless a row says otherwise. Each row is one run, within which the variants alternated.
 The first three rows are a C program that keeps journals with group commit on the one disk, with no network or engine. So their last column is the roofline.
 
 | records of 4.6 KB a second | marker | **mirror** | two durable writes | two mirrored batches in flight | writes run ahead of the sync | unprotected |
@@ -50,10 +50,13 @@ The first three rows are a C program that keeps journals with group commit on th
 | 3,100, on two of three | 601 / 999 | **401 / 709** | 467 / 873 | 403 / 785 | 393 / 718 | 335 / 700 |
 | 9,300, on two of three | 649 / 1,037 | **538 / 788** | 570 / 962 | 538 / 864 | 490 / 846 | 399 / 707 |
 | a server's load on real nodes, at `opt-level = 2` | 1,151 / 4,801 | **901 / 3,756** | 1,007 / 4,418 | | | 789 / 3,931 |
+| 70% of it, on a quiet host | 876 / 1,904 | **696 / 1,610** | | | | |
+| 35% of it on every node, on a quiet host | 993 / 1,900 | **842 / 1,781** | | | | |
 
 - **The mirror is within 4% of the roofline's median on a disk of its own, and within 14% of its p99 in every row of the model.**
-- **Overlapping flushes gain nothing,** so a commit still waits for the flush before it. Four in flight were worse than two. This disk serves one request at a time, so an overlap only makes each flush slower. A disk with real queues may differ.
+- **Overlapping flushes gave no steady gain,** from 7% better to 11% worse at p99, so a commit still waits for the flush before it. This disk seems to serve one request at a time, so an overlap only makes each flush slower. A disk with real queues may differ.
 - Mirroring only batches of up to 40 KB gave 926 / 5,273 on real nodes, so the limit stays at 256 KB.
+- With the whole load on every node, that build fell behind with every variant, so a saturated disk has not been measured. Nor has Dovecot, since the prototype's gain of 18%.
 - A journal writes up to twice the bytes. While its disk hangs it holds a quarter as much. In the simulator, whose journals have 512 KB, 17% more calls failed while two disks crawled.
 
 ## The attack

@@ -463,6 +463,7 @@ struct DiskBatch<'a> {
 
 impl Batch for DiskBatch<'_> {
     fn put(&mut self, key: &[u8], value: &[u8]) {
+        give_way();
         self.rows.put(key, value);
     }
 
@@ -501,7 +502,9 @@ impl Batch for DiskBatch<'_> {
         for (&segment, usage) in &changed {
             put_usage(&mut self.rows, segment, *usage);
         }
+        give_way();
         self.open.write(self.rows)?;
+        give_way();
 
         let mut table = lock(&self.open.table);
         table.usage.extend(changed);

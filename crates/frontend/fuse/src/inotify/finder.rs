@@ -284,6 +284,7 @@ fn inotify_descriptors_of(thread: u32) -> io::Result<Vec<String>> {
     let mut dir = Dir::new(rustix::fs::open(format!("/proc/{thread}/fd"), flags, Mode::empty())?)?;
     let (mut found, mut has_any) = (Vec::new(), false);
     while let Some(Ok(entry)) = dir.read() {
+        emberfs_host::give_way();
         let mut link = [0; 20];
         let len = readlinkat_raw(dir.fd()?, entry.file_name(), &mut link[..]).unwrap_or(0);
         has_any |= len > 0;
