@@ -74,6 +74,9 @@ fn a_damaged_record_is_not_replayed() {
     }
     cluster.nodes().for_each(|node| cluster.kill(node).unwrap());
     spoil(&journal, &messages[0]);
+    // Otherwise the record would be mended from its mirror.
+    let inverted: Vec<_> = messages[0].iter().map(|byte| !byte).collect();
+    spoil_at(find(&journal, &inverted), &inverted);
     cluster.nodes().for_each(|node| cluster.start(node).unwrap());
     wait_for_log(&cluster, 1, "the journal is damaged");
     assert_everywhere(&cluster, "inbox", &messages.concat());
