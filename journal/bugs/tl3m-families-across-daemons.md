@@ -51,6 +51,11 @@ The file now counts as open while both show something. A forgotten descriptor an
 Another change shifted the traces, and seed 345 failed. An orphan was tied to its holder only by the mark. It then took a lock, and its own mark replaced that one. The daemon remembered the link, but its successor could not find it.
 A process now keeps its inherited mark in `RLIMIT_RSS` when it gets its own. An entry in the recovery table would have cost a slot for each worker of a service whose master holds a lock.
 
+## A child of the same tick
+
+After two more shifts of the traces, seeds 193 and 266 failed. In each a head forked a few milliseconds before its error or its unlock. A birth is known only to 10 ms, and the node had taken such a child for a later one.
+Taking it for an earlier one would fence the command with which a script cleans up. So the node now reads the newest pid from `/proc/loadavg` at that moment, if the lock is lost or in doubt, and the pids decide within the tick.
+
 ## NL2g: a window between two shards
 
 A search noted that a member was fenced, let go of the callers' table, and only then made it a loser. A call in another shard could pass between the two. The loss of a lock and a close had the same window.

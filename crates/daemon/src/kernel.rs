@@ -46,6 +46,10 @@ impl Host for Kernel {
         _ = ancestry::mark_child(child, parent);
     }
 
+    fn newest_rank(&self) -> Option<u64> {
+        ancestry::newest_pid().map(u64::from)
+    }
+
     fn start(&self, process: ProcessId) -> Option<Instant> {
         if process.pid == std::process::id() {
             return Some(emberfs_host::now());

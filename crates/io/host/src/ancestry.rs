@@ -91,6 +91,11 @@ pub fn birth(process: ProcessId) -> Option<Instant> {
     has_its_pid(process).then_some(Instant((ticks + 1) * TICK))
 }
 
+/// The pid that the kernel has given out last.
+pub fn newest_pid() -> Option<u32> {
+    fs::read_to_string("/proc/loadavg").ok()?.split_whitespace().nth(4)?.parse().ok()
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::{BufRead, BufReader, Write};

@@ -75,6 +75,10 @@ impl Host for SharedTable {
         }
     }
 
+    fn newest_rank(&self) -> Option<u64> {
+        self.lock().tasks.keys().map(|it| it.started).max()
+    }
+
     fn start(&self, process: ProcessId) -> Option<Instant> {
         let born = self.lock().tasks.get(&process).map(earliest_birth);
         born.or_else(|| Unrelated.start(process))
@@ -110,7 +114,14 @@ fn sight(table: &ProcessTable, process: ProcessId, locks: &[SharedLock], now: In
     let [shares, unshared] = [shares, unshared].map(|all| all.iter().map(|it| it.handle).collect());
     let is_late = table.misreport == Some(Misreport::LateBirths);
     let born = task.map(|it| if is_late { now } else { earliest_birth(it) + TICK });
-    Sighting { process, parent: parent(table, process), born, shares, unshared }
+    Sighting {
+        process,
+        parent: parent(table, process),
+        born,
+        rank: process.started,
+        shares,
+        unshared,
+    }
 }
 
 /// The closes that a shard is serving. Each first drops its process's locks, and then waits for its changes.

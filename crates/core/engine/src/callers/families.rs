@@ -70,12 +70,21 @@ pub(super) struct Head {
     is_done: bool,
     /// The children that it starts after this are no members, and nor are their descendants.
     pub told: Instant,
+    pub ranks: Ranks,
     /// When it last closed or unlocked the file. Its earlier calls still rely on the lock.
     left: Serial,
     /// A search has fenced the members that were born of it until then.
     pub searched: Instant,
     /// The same under an earlier daemon. Those members have their fences, and must not get second ones.
     pub spared: Instant,
+}
+
+/// The [newest process](Host::newest_rank) at two of a head's times, if its lock was then lost or in doubt.
+/// Without that, a child that is started in the same tick is taken for a later one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Ranks {
+    pub until: Option<u64>,
+    pub told: Option<u64>,
 }
 
 /// What the next daemon needs to know of a [`Head`].
@@ -86,6 +95,7 @@ pub(crate) struct Part {
     is_done: bool,
     told: Instant,
     searched: Instant,
+    ranks: Ranks,
 }
 
 impl Family {
@@ -204,12 +214,22 @@ impl Table {
         let (record, family) = (self.processes.watch(process, host), self.families.get_mut(id));
         match family.heads.iter_mut().find(|it| it.process == process) {
             Some(head) if head.is_done => {}
-            Some(head) => head.until = Instant::NEVER,
+            Some(head) => (head.until, head.ranks.until) = (Instant::NEVER, None),
             None => {
                 let is_done = record.loss.was_told_of(id);
                 let until = if is_done { Instant::default() } else { Instant::NEVER };
                 let (told, (left, searched, spared)) = (until, Default::default());
-                family.heads.push(Head { process, until, is_done, told, left, searched, spared });
+                let ranks = Ranks::default();
+                family.heads.push(Head {
+                    process,
+                    until,
+                    is_done,
+                    told,
+                    ranks,
+                    left,
+                    searched,
+                    spared,
+                });
                 record.leads.push(id);
                 self.processes.mark(process, host);
             }
@@ -292,12 +312,17 @@ impl Table {
     }
 
     /// Notes that a head has been told of the loss of its locks.
-    pub(super) fn note_head_told(&mut self, process: ProcessId, now: Instant) {
+    pub(super) fn note_head_told(&mut self, process: ProcessId, now: Instant, host: &dyn Host) {
         let lost = self.led_by(process).filter(|it| it.1.lost.is_some()).map(|it| it.0);
         for id in lost.collect::<Vec<_>>() {
             let family = self.families.get_mut(id);
             for head in family.heads.iter_mut().filter(|it| it.process == process) {
-                head.told = head.told.min(now);
+                if head.told == Instant::NEVER {
+                    (head.told, head.ranks.told) = (now, host.newest_rank());
+                }
+                if family.ends_unseen && head.until == Instant::NEVER {
+                    head.ranks.until = head.ranks.told;
+                }
             }
             if family.ends_unseen {
                 family.end_part(process, true, now);
@@ -374,7 +399,15 @@ impl Callers {
 
     /// Notes that a process has closed a descriptor for a lock's open file, or `has_unlocked` it.
     pub fn note_leaving(&self, id: Serial, process: ProcessId, has_unlocked: bool, now: Instant) {
-        self.write().note_leaving(id, process, has_unlocked, now);
+        let table = &mut *self.write();
+        let family = table.families.get_mut(id);
+        if (family.lost.is_some() || now >= table.sessions.get(family.file.volume).1)
+            && let Some(head) = family.heads.iter_mut().find(|it| it.process == process)
+            && head.until == Instant::NEVER
+        {
+            head.ranks.until = self.host().newest_rank();
+        }
+        table.note_leaving(id, process, has_unlocked, now);
     }
 
     /// Notes that a head had closed a lock's open file under an earlier daemon.
@@ -393,25 +426,30 @@ impl Callers {
                 has_ended || it.told < Instant::NEVER || it.searched > Instant::default();
             if Some(it.process) == *taker { lost.is_some() && has_news } else { has_ended }
         };
-        let part = |&Head { process, until, is_done, told, searched, .. }: &Head| Part {
+        let part = |&Head { process, until, is_done, told, searched, ranks, .. }: &Head| Part {
             process,
             until,
             is_done,
             told,
             searched,
+            ranks,
         };
         heads.iter().filter(is_needed).map(part).collect()
     }
 
     /// Takes a head of an earlier daemon. Its exit must be reported.
-    pub fn recall_head(&self, id: Serial, Part { process, until, is_done, told, searched }: Part) {
+    pub fn recall_head(
+        &self,
+        id: Serial,
+        Part { process, until, is_done, told, searched, ranks }: Part,
+    ) {
         let mut table = self.write();
         table.add_head(id, process, self.host());
         if until < Instant::NEVER {
             table.note_leaving(id, process, is_done, until);
         }
         for head in table.families.get_mut(id).heads.iter_mut().filter(|it| it.process == process) {
-            (head.told, head.searched, head.spared) = (told, searched, searched);
+            (head.told, head.searched, head.spared, head.ranks) = (told, searched, searched, ranks);
         }
     }
 

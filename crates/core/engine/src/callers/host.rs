@@ -20,6 +20,11 @@ pub trait Host: Send + Sync {
     /// Gives a process its parent's mark, unless it has some mark already.
     fn mark_child(&self, _child: ProcessId, _parent: ProcessId) {}
 
+    /// The [rank](Sighting::rank) of the machine's newest process.
+    fn newest_rank(&self) -> Option<u64> {
+        None
+    }
+
     /// The earliest time at which a caller can have started. This is asked only after the recovery table has been full.
     fn start(&self, process: ProcessId) -> Option<Instant>;
 

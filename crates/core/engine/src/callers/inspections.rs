@@ -22,6 +22,9 @@ use crate::Output;
 /// A process's birth can be this much earlier than its [`Sighting`] says.
 pub(super) const BIRTH_TICK: Duration = Duration::from_millis(10);
 
+/// A rank that is further ahead than this is from before a wrap.
+const BIRTHS_IN_A_TICK: u64 = 4096;
+
 /// Asks when a process was born, and which of some open files it has.
 #[derive(Clone, Debug)]
 pub struct Inspection {
@@ -58,6 +61,8 @@ pub struct Sighting {
     pub parent: Option<ProcessId>,
     /// The latest time at which it can have started. `None` if it had already let go of its descriptors.
     pub born: Option<Instant>,
+    /// Orders the births within one tick. It may wrap, as pids do.
+    pub rank: u64,
     /// The open files that it has, and that have their locks.
     pub shares: Vec<Handle>,
     /// Those that it has, but whose `fcntl` lock is a process's own.
@@ -69,11 +74,21 @@ pub struct Sighting {
 pub(super) struct Looks {
     /// See [`Sighting::born`]. It is [`Instant::NEVER`] if the process ended first.
     pub born: Option<Instant>,
+    rank: u64,
     /// When its descriptors were last asked about.
     pub asked: (Serial, Instant),
     is_under_way: bool,
     /// It had let go of its descriptors, so it may have had any open file.
     pub was_too_late: bool,
+}
+
+impl Looks {
+    /// Whether the process was born in the tick of a `moment`, and no later than the one that was then the `newest`.
+    pub fn is_just_before(&self, moment: Instant, newest: Option<u64>) -> bool {
+        let is_later = |newest: u64| (newest + 1..=newest + BIRTHS_IN_A_TICK).contains(&self.rank);
+        newest.is_some_and(|it| !is_later(it))
+            && self.born.is_some_and(|born| born > moment && born - moment <= BIRTH_TICK)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -168,7 +183,10 @@ impl Table {
     /// Takes what has been seen of a process that has a record. Gives the families whose open files it has.
     fn sight(&mut self, seen: &Sighting, host: &dyn Host) -> Vec<Serial> {
         let record = self.processes.get_mut(seen.process).expect("it has a record");
-        record.looks.born.get_or_insert(seen.born.unwrap_or(Instant::NEVER));
+        if record.looks.born.is_none() {
+            (record.looks.born, record.looks.rank) =
+                (seen.born.or(Some(Instant::NEVER)), seen.rank);
+        }
         let has_any = !seen.shares.is_empty() || !seen.unshared.is_empty();
         let ids = self.families.shared.values().filter(|_| has_any).flat_map(|it| &it.ids);
         let locks = ids.filter_map(|id| Some((*id, self.families.by_id[id].shared?)));

@@ -227,12 +227,12 @@ impl Callers {
         if let Some(loser) = table.processes.get_mut(process).and_then(|it| it.loss.latest.as_mut())
         {
             loser.is_told = true;
-            table.note_head_told(process, now);
+            table.note_head_told(process, now, self.host());
         }
     }
 
     /// Notes that a head had been told of the loss of its locks by this time.
     pub fn note_head_told(&self, process: ProcessId, told: Instant) {
-        self.write().note_head_told(process, told);
+        self.write().note_head_told(process, told, self.host());
     }
 }

@@ -119,12 +119,20 @@ impl Table {
                 // A caller that has ended undated may have been born at any time.
                 let is_within =
                     |born, end| born == Instant::NEVER || (family.taken.at..=end).contains(&born);
+                let is_in_part = |born| {
+                    is_within(born, last_birth)
+                        || own.looks.is_just_before(head.until, head.ranks.until)
+                };
+                let is_untold = |born| {
+                    is_within(born, head.told)
+                        || child.1.looks.is_just_before(head.told, head.ranks.told)
+                };
                 let tie = match (own.looks.born, child.1.looks.born) {
                     _ if family.taken.at == Instant::NEVER => None,
                     (None, _) => Some(Tie::Unsettled(Question::Birth(call.process))),
-                    (Some(born), _) if !is_within(born, last_birth) || born <= head.spared => None,
+                    (Some(born), _) if !is_in_part(born) || born <= head.spared => None,
                     (_, None) => Some(Tie::Unsettled(Question::Birth(child.0))),
-                    (_, Some(born)) if !is_within(born, head.told) => None,
+                    (_, Some(born)) if !is_untold(born) => None,
                     _ => Some(match family.witness_for(head, &self.processes) {
                         Some(taker) => Tie::Unsettled(Question::Descriptors(taker)),
                         None => Tie::Member,

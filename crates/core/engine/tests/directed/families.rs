@@ -494,6 +494,26 @@ fn a_sharer_that_had_exited_under_an_earlier_daemon_takes_its_descriptors_with_i
     assert_eq!(rig.call(cat, write("stale")), Err(Errno::EIO));
 }
 
+#[test]
+fn the_order_of_births_decides_within_the_tick_of_a_heads_error_or_unlock() {
+    for is_told in [false, true] {
+        let rig = &mut Rig::new();
+        let holder = rig.create(D);
+        take(rig, holder, Kind::Flock);
+        lose_locks(rig, Fault::Cut);
+        rig.searches = false;
+        let (tick_ends, before) = (rig.now() + SECOND / 100, rig.fork(holder));
+        if is_told {
+            assert!(is_fenced(rig, holder));
+        } else {
+            rig.call(holder, set(LockOwner::Flock(holder.handle), LockMode::Unlocked)).unwrap();
+        }
+        let after = rig.fork(holder);
+        rig.kernel.births.lock().unwrap().extend([before, after].map(|it| (it.pid, tick_ends)));
+        assert_eq!([before, after].map(|it| is_fenced(rig, it)), [true, false], "{is_told}");
+    }
+}
+
 /// `TL3n`.
 #[test]
 #[should_panic(expected = "the child has escaped its family")]

@@ -178,6 +178,7 @@ fn dated(seen: Sighting) -> Sighting {
         None => Sighting { process, ..Sighting::default() },
         born => Sighting {
             born: born.filter(|_| !ProcStatus::all_lack_descriptors(process.pid)),
+            rank: process.pid.into(),
             ..seen
         },
     }
