@@ -61,6 +61,19 @@ Taking it for an earlier one would fence the command with which a script cleans 
 A search noted that a member was fenced, let go of the callers' table, and only then made it a loser. A call in another shard could pass between the two. The loss of a lock and a close had the same window.
 Both steps are now one (`Table::fence_member`). That explains the one failure of case NL2e, but we never reproduced that failure, so it is not proved to be the cause.
 
+## What the last sweep found
+
+Four of the `--forking` seeds 0 to 1,599 failed just after the fix for children of the same tick. So 400 seeds can still fail whenever the traces change.
+
+| seed | what happened | verdict |
+| --- | --- | --- |
+| 479 | A member was sent the lock, forked and had its error, and only then was found to have the lock. Its part was taken to have ended at time 0. | Fixed. It ends with the error. |
+| 1511 | A child closed the file under one daemon, and its parent under the next, before any search. | TL3n, in the other order. The oracle does not excuse it yet. |
+| 1372 | A sharer unlocked a lock that another had unlocked already, and then wrote. | The oracle misses that second unlock. We have not changed it. |
+| 1121 | A sharer exited, a reload lost the lock, and its grandchild wrote through an old descriptor. | Not traced (TL3p). |
+
+For 1511, each closer could become a head until the first search has ended. We have not tried that.
+
 ## Tests
 
 `directed/families.rs` has a test for TL3m and one for TL3j, and `fencing/tests.rs` one for NL2g. Case TL3k is now a regression test.

@@ -217,9 +217,9 @@ impl Table {
             Some(head) => (head.until, head.ranks.until) = (Instant::NEVER, None),
             None => {
                 let is_done = record.loss.was_told_of(id);
-                let until = if is_done { Instant::default() } else { Instant::NEVER };
+                let (until, rank) = if is_done { record.loss.told } else { (Instant::NEVER, None) };
                 let (told, (left, searched, spared)) = (until, Default::default());
-                let ranks = Ranks::default();
+                let ranks = Ranks { until: rank, told: rank };
                 family.heads.push(Head {
                     process,
                     until,

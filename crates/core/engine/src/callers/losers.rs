@@ -15,6 +15,8 @@ pub(super) struct Loss {
     latest: Option<Loser>,
     /// The families for whose locks it has been fenced.
     families: SmallVec<[Serial; 2]>,
+    /// When it was told of the latest, and the [newest process](super::Host::newest_rank) then.
+    pub told: (Instant, Option<u64>),
     /// It started after all the processes that a summary stands for.
     is_unsuspected: bool,
 }
@@ -224,9 +226,12 @@ impl Callers {
     /// Notes that a process has had a change refused. It may then carry on, and so may those that it starts.
     pub fn note_told(&self, process: ProcessId, now: Instant) {
         let mut table = self.write();
-        if let Some(loser) = table.processes.get_mut(process).and_then(|it| it.loss.latest.as_mut())
+        if let Some(Loss { latest: Some(loser), told, .. }) =
+            table.processes.get_mut(process).map(|it| &mut it.loss)
         {
-            loser.is_told = true;
+            if !std::mem::replace(&mut loser.is_told, true) {
+                *told = (now, self.host().newest_rank());
+            }
             table.note_head_told(process, now, self.host());
         }
     }

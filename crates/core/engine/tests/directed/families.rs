@@ -514,6 +514,23 @@ fn the_order_of_births_decides_within_the_tick_of_a_heads_error_or_unlock() {
     }
 }
 
+#[test]
+fn a_member_that_is_found_to_have_the_lock_only_after_its_error_keeps_its_earlier_children() {
+    let rig = &mut Rig::new();
+    let taker = rig.create(D);
+    take(rig, taker, Kind::Flock);
+    let member = rig.fork(taker);
+    close(rig, taker);
+    rig.exit(taker);
+    lose_locks(rig, Fault::Cut);
+    rig.searches = false;
+    rig.inherited.push((member.pid, taker.handle));
+    let before = rig.fork(member);
+    assert!(is_fenced(rig, member));
+    let after = rig.fork(member);
+    assert_eq!([before, after].map(|it| is_fenced(rig, it)), [true, false]);
+}
+
 /// `TL3n`.
 #[test]
 #[should_panic(expected = "the child has escaped its family")]
