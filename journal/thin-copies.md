@@ -149,10 +149,25 @@ the exporter opened a scan for each file's extents, and the importer one for eac
 | Short keys are built in one buffer | 2.0 to 2.6 | 5.5 to 5.9 | 124,000; 142,000 |
 | A thin copy puts each chunk in place as the next arrives | 3.1 | 5.7 to 5.8 | 158,000; 162,000 |
 
-These are two runs of `examples/transfer.rs` in `emberfs-rocks`, with a million files of three rows, on a quiet machine, without link-time optimization. The keys' share of a profile fell from 9% to 3%, which these times do not show.
-The last change saves no processor time. It overlaps the two halves of the work, and puts the second under the pacer. We blamed a busy machine for the remaining gap, wrongly: the quiet one was no faster.
+These are two runs of `examples/transfer.rs` in `emberfs-rocks`, with a million files of three rows, without link-time optimization. The keys' share of a profile fell from 9% to 3%, which these times do not show.
+The last change saves no processor time. It overlaps the two halves of the work, and puts the second under the pacer. Each chunk was still staged, and read back at once.
+Leaving that out was measured later, when the machine's host was quieter, in three alternating runs:
 
-On real nodes, with four busy cores for all of them, 500,000 files took 8.4 s beside 1,000 fsyncs a second, whose p99 rose from 3.9 to 5.7 ms. That is one run, and misses both targets.
+| | importer, µs a file | files a second |
+| --- | --- | --- |
+| as in the last row above | 3.4 to 3.8 | 238,000; 233,000; 259,000 |
+| A copy that has forfeited stages no chunk that only adds rows | 2.2 to 2.3 | 253,000; 288,000; 276,000 |
+
+Raising the limit on RocksDB's writes tenfold made no clear difference. Four nodes on that machine, on tmpfs, then lent the seat of a volume with a million files:
+
+| beside | files a second | the fsyncs' p99 before, meanwhile and after, ms | p99 in each second; the loan begins in the eighth |
+| --- | --- | --- | --- |
+| nothing | 292,000 | | |
+| 1,000 fsyncs a second | 229,000 | 0.34, **1.38**, 0.31 | 0.4 0.3 0.3 0.3 0.4 0.3 0.3 0.6 0.4 2.3 1.8 0.5 0.6 0.3 0.3 |
+| the same | 221,000 | 0.29, **1.26**, 0.32 | 0.3 0.2 0.3 0.3 0.2 0.3 0.3 0.3 0.9 1.7 1.6 0.5 0.6 0.3 0.3 |
+
+So the rate is met, but **the p99 rises by 1 ms, where the aim was 0.5.** At 128 bytes a file the transfer is just below `rebuild_floor_mb`, so the pacer cannot slow it. We have not found which thread delays the fsyncs.
+Files with more extents, and a volume of the target's 7.5 million files, have not been timed. With four busy cores for all the nodes, and before the last change, the rate was 60,000.
 
 A primary makes four thin copies at a time. They share one rate, so 48 at once would all be seated at the end, and would each pin a snapshot until then.
 
