@@ -198,5 +198,6 @@ The longest fsync took 2.9 s, which is one takeover, after that death. The noise
 3. A thin copy's own bare or damaged state is not reported to its primary.
 4. A rebuild that is already under way for the absent copy, as after `node drain`, keeps its seat from being lent. One that replaces T keeps a failed T from being replaced by another thin copy.
 5. A former thin copy that is given a full seat first catches up, and then imports everything. With tiny chunks that made one seed in 1,500 of `--thin --packs` miss the simulator's minute for a rebuild.
+   In a later 100, seed 45 missed it too: a full copy with 4 KB chunks was still gaining on the writers. Neither lost anything.
 6. Like any copy, an owner catches up only in a round without writes if the primary's history holds less than a record.
 7. The round numbers of rule 10 could replace the refusal to let a full copy rejoin in the same epoch.
