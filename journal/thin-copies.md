@@ -156,9 +156,10 @@ Leaving that out was measured later, when the machine's host was quieter, in thr
 | | importer, µs a file | files a second |
 | --- | --- | --- |
 | as in the last row above | 3.4 to 3.8 | 238,000; 233,000; 259,000 |
-| A copy that has forfeited stages no chunk that only adds rows | 2.2 to 2.3 | 253,000; 288,000; 276,000 |
+| [The patch](thin-copies.patch): a copy that has forfeited stages no chunk that only adds rows | 2.2 to 2.3 | 253,000; 288,000; 276,000 |
 
-Raising the limit on RocksDB's writes tenfold made no clear difference. Four nodes on that machine, on tmpfs, then lent the seat of a volume with a million files:
+**That patch is not in the tree.** The store's tests and 300 seeds of `--thin` pass with it, and `fsck` agreed after T or a replica was killed around an import. But nobody else has tried it on real nodes.
+Raising the limit on RocksDB's writes tenfold made no clear difference. Four nodes on that machine, on tmpfs and with the patch, then lent the seat of a volume with a million files:
 
 | beside | files a second | the fsyncs' p99 before, meanwhile and after, ms | p99 in each second; the loan begins in the eighth |
 | --- | --- | --- | --- |
@@ -166,8 +167,8 @@ Raising the limit on RocksDB's writes tenfold made no clear difference. Four nod
 | 1,000 fsyncs a second | 229,000 | 0.34, **1.38**, 0.31 | 0.4 0.3 0.3 0.3 0.4 0.3 0.3 0.6 0.4 2.3 1.8 0.5 0.6 0.3 0.3 |
 | the same | 221,000 | 0.29, **1.26**, 0.32 | 0.3 0.2 0.3 0.3 0.2 0.3 0.3 0.3 0.9 1.7 1.6 0.5 0.6 0.3 0.3 |
 
-So the rate is met, but **the p99 rises by 1 ms, where the aim was 0.5.** At 128 bytes a file the transfer is just below `rebuild_floor_mb`, so the pacer cannot slow it. We have not found which thread delays the fsyncs.
-Files with more extents, and a volume of the target's 7.5 million files, have not been timed. With four busy cores for all the nodes, and before the last change, the rate was 60,000.
+So the rate is met with the patch, but **the p99 rises by 1 ms, where the aim was 0.5.** At 128 bytes a file the transfer is just below `rebuild_floor_mb`, so the pacer cannot slow it. We have not found which thread delays the fsyncs.
+Files with more extents, and a volume of the target's 7.5 million files, have not been timed. With four busy cores for all the nodes, and without the patch, the rate was 60,000.
 
 A primary makes four thin copies at a time. They share one rate, so 48 at once would all be seated at the end, and would each pin a snapshot until then.
 
