@@ -19,7 +19,9 @@ def case():
     c.volume("v")
     v = f"{c.mount(1)}/v"
     mail = deliver(f"{v}/ada", 30)
-    rig.until("a backup", lambda: any(it["files"] > 30 for it in backups()))
+    # A backup can fall between the last message's creation and its write, so the count of files is not enough.
+    size = sum(map(len, mail.values()))
+    rig.until("a backup", lambda: any(it["files"] > 30 and it["bytes"] >= size for it in backups()))
     c.stop(1, 2, 3), c.wipe(1, 2, 3)
     last = backups("/v")[-1]["id"]
     c.start(1, 2, 3), c.accept_loss(1, "v")
