@@ -6,6 +6,7 @@
   daemon  They tell while the node's daemon is down.
   node    They tell after all of the node's processes have been killed.
   reload  Nothing is lost, but the daemon is replaced before they tell.
+  guest   As `doubt`, on nodes that distrust their clocks. Some jobs only read, and are answered without a confirmation.
 
 Right: each deferred call returns although nothing can be committed, and so do the calls that tell nobody. A job whose
 call is lost is killed before it tells, and no other job is. A job with a thread defers nothing, nor does one that has
@@ -42,6 +43,8 @@ CHANGES = {
     "link": "os.link(f'{home}/old', f'{home}/new')",
     "close": "os.write(fd, b'new'), os.close(fd)",
 }
+if rig.VARIANT == "guest":
+    CHANGES |= {"stat": "os.stat(f'{home}/old')", "fstat": "os.fstat(fd)", "listing": "os.listdir(home)"}
 QUIET = "os.stat(victim), os.close(reader()), os.listdir(local), os.listdir(home), os.mkdir(f'{home}/quiet')"
 OPEN_OTHER = "far = os.open(f'{other}/{os.getpid()}', os.O_WRONLY | os.O_CREAT); os.write(far, b'x'); os.fsync(far)"
 # How each job prepares, and how it tells.
@@ -96,7 +99,9 @@ class Job:
         self.local.mkdir()
         (self.local / "progress").write_bytes(b"\0")
         (self.local / "victim").write_text("victim")
-        quiet = "" if "lockf(reader" in prepare else QUIET  # Any close may release such a lock.
+        self.only_reads = change not in ("rename", "link", "close")
+        # Any close may release an `fcntl` lock.
+        quiet = "" if "lockf(reader" in prepare or self.only_reads else QUIET
         steps = [prepare, f"{CHANGES[change]}, {quiet}", tell]
         job = [sys.executable, "-ESc", JOB, f"{top}/{self.home}", str(self.local), f"{top}/{other}", *steps]
         with open(self.local / "said", "w") as said, open(self.local / "log", "w") as log:
@@ -121,7 +126,7 @@ class Job:
 
 
 def case() -> tuple[bool, str]:
-    cluster = rig.Dev("--clock-runs-through-pauses=true")
+    cluster = rig.Dev(f"--clock-runs-through-pauses={str(rig.VARIANT != 'guest').lower()}")
     if rig.VARIANT == "reload":
         cluster.allow_reloads(1)
     cluster.volume(*VOLUMES)
@@ -130,6 +135,9 @@ def case() -> tuple[bool, str]:
     changes, jobs = itertools.cycle(CHANGES), {}
     for name, (prepare, tell) in TELLINGS.items():
         for other in (VOLUMES[1], VOLUMES[-1]) if "other" in name else VOLUMES[1:2]:
+            # A guest defers nothing under a lock in another volume.
+            if rig.VARIANT == "guest" and "other" in name and "LOCK_EX" in prepare:
+                continue
             change = next(changes)
             jobs[f"{change}, {name}, {other}"] = Job(near, other, prepare, change, tell)
     waiters = {
@@ -167,7 +175,7 @@ def case() -> tuple[bool, str]:
     for job in jobs.values():
         job.child.wait(30)
     rig.until("the volume", lambda: rig.serves(f"{far}/v0"))
-    rig.need(all(job.is_saved(far) != is_cut for job in jobs.values()), "the wrong changes were lost")
+    rig.need(all(job.only_reads or job.is_saved(far) != is_cut for job in jobs.values()), "the wrong changes were lost")
     wrong += [f"{name} {'told' if is_cut else 'was killed'}" for name, job in jobs.items() if job.has_told() == is_cut]
     wrong += [f"{name} crashed" for name, job in jobs.items() if b"Traceback" in rig.contents(job.local / "log")]
     return not wrong, f"of {len(everyone)} jobs, these are wrong: {wrong}"

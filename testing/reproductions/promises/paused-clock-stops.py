@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""paused-clock-stops.py BINARIES NEW_SCRATCH_DIRECTORY [control | copy | reopen]
+"""paused-clock-stops.py BINARIES NEW_SCRATCH_DIRECTORY [control | copy | reopen | defer]
 
 A hypervisor pauses a machine, and its clock skips the pause. Meanwhile another node replaces a file's contents and a folder,
 and takes the machine's lock. The machine resumes before it can hear of that from a peer or the map.
@@ -9,7 +9,8 @@ copy, and then the primary.
 A preloaded library stands in for the hypervisor. It redirects its own process's `clock_gettime`, and subtracts the pause
 from CLOCK_BOOTTIME. With `control`, the nodes are falsely told that the clock runs through a pause, and the case must fail.
 With `copy`, the only call is a `copy_file_range` from where the file used to end, and the machine can reach its peers again.
-With `reopen`, a shell opens a replaced mailbox for appending, and its child delivers to `/dev/fd/3`."""
+With `reopen`, a shell opens a replaced mailbox for appending, and its child delivers to `/dev/fd/3`.
+With `defer`, processes under `--defer` each get an old answer, which they must not live to tell."""
 import errno, fcntl, os, signal, struct, subprocess, sys, threading, time
 import small_cluster
 from small_cluster import *
@@ -189,6 +190,35 @@ def reopen_after_pause(cluster: Cluster) -> str | None:
     return "mail was synced into the replaced file" if os.path.getsize(there + ".old") else None
 
 
+def defer_over_pause(cluster: Cluster) -> str | None:
+    guest, skipped = make_guest(cluster, 1)
+    assert wait_for(lambda: not cluster.emberfs("volume", "move", cluster.mount(2), "--to", 1).returncode, 30)
+    here, there = cluster.mount(1) + "/mail", cluster.mount(2) + "/mail"
+    save(here, "old")
+    calls = ["os.pread(fd, 9, 0) == b'old'", "os.fstat(fd).st_size == 3", "os.stat(path).st_size == 3", "not os.access(path + '2', 0)"]
+    script = "import os, sys; fd = os.open(path := sys.argv[1], os.O_RDWR)\nwhile os.read(0, 9): os.write(1, b'%d' % eval(sys.argv[2]))"
+    command = [cluster.binary, "exec", "--defer", sys.executable, "-Sc", script, here]
+    readers = [subprocess.Popen([*command, it], env=guest, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) for it in calls]
+    assert all(ask(it, "before").read(1) == "1" for it in readers)
+    pids = [*cluster.pids(1).values(), *(it.pid for it in readers)]
+    cluster.dev("cut", 1)
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    time.sleep(0.05)
+    began = time.monotonic_ns()
+    time.sleep(4.5)
+    assert wait_for(lambda: os.path.exists(there), 30), "no node took over"
+    save(there, "newer"), save(there + "2", "")
+    open(skipped, "r+b", buffering=0).write(struct.pack("q", time.monotonic_ns() - began))
+    os.rename(cluster.dir + "/map", cluster.dir + "/map.away")
+    answers = [ask(it, "after") for it in readers]
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    stale = [call for call, answer in zip(calls, answers) if answer.read(1) == "1"]
+    assert stale or all(it.wait() == -signal.SIGKILL for it in readers), f"not all were killed: {[it.wait() for it in readers]}"
+    return f"these old answers were told: {stale}" if stale else None
+
+
 def case():
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", small_cluster.SCRATCH + "/hypervisor.so"], input=HYPERVISOR, text=True, check=True)
     cluster = Cluster("--nodes", "4")
@@ -196,6 +226,8 @@ def case():
         return copy_after_pause(cluster, 4)
     if "reopen" in sys.argv[3:]:
         return reopen_after_pause(cluster)
+    if "defer" in sys.argv[3:]:
+        return defer_over_pause(cluster)
     stale = pause(cluster, 4) + pause(cluster, 1)
     return stale and "old answers after the pause, on " + "; ".join(stale)
 

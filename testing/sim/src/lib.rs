@@ -28,6 +28,7 @@ mod copies;
 mod coverage;
 mod daemon;
 mod damage;
+mod debts;
 mod event_queue;
 mod far_locks;
 mod faults;

@@ -191,10 +191,14 @@ impl World {
         process.names.clear();
         let (node, step) = (process.node(), process.step.expect("a step was planned"));
         let mut call = self.first_call(writer, step);
+        call.caller.defers = writer.is_multiple_of(2)
+            && matches!(
+                step.action,
+                Action::Rename | Action::Stat | Action::List | Action::Read { .. }
+            );
         if self.setup.has_walks && self.rng.random() && self.begin_walk(node, step, &call) {
             return;
         }
-        call.caller.defers = step.action == Action::Rename && writer.is_multiple_of(2);
         if let Some(arrival) = self.permit_for(node, &call) {
             call.arrival = arrival;
             self.coverage[Path::LoggedWrites] += 1;

@@ -211,6 +211,10 @@ impl Shortcut for Checked<'_> {
         self.0.opens_provisionally()
     }
 
+    fn defer_confirmation(&mut self, process: ProcessId, volume: VolumeId) -> bool {
+        self.0.defer_confirmation(process, volume)
+    }
+
     fn leads(&self, volume: VolumeId, began: Ticket) -> bool {
         self.0.leads(volume, began)
     }

@@ -96,6 +96,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// As [`Self::handle_exit_check`], for a process that is about to reveal its deferred calls. It fails for any
     /// fence, since the call that got the fence's error said nothing of those.
     pub fn handle_payment(&mut self, id: CallId, process: ProcessId) -> Option<Answer> {
+        self.hurry_confirmations(process);
         self.begin_close(Close { process, open: None, began: self.shared.now }, Waiter::Payment(id))
     }
 
@@ -120,7 +121,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         let behind = self.shared.stalls.before_close(close.process, close.began);
         let mut waiting = WaitingClose { waiter, close, behind, left };
         let answer = self.poll_close(&mut waiting);
-        self.shared.counters.commit_waits += u64::from(answer.is_none());
+        let counters = &mut self.shared.counters;
+        let has_change = waiting.left.iter().any(|it| !matches!(it.1, Stage::Made(None, None)));
+        *if has_change { &mut counters.commit_waits } else { &mut counters.confirmation_waits } +=
+            u64::from(answer.is_none());
         self.closes.extend(answer.is_none().then_some(waiting));
         answer
     }
@@ -171,6 +175,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         let is_check = matches!(waiter, Waiter::ExitCheck(_) | Waiter::Payment(_));
         left.retain_mut(|(volume, stage)| {
             self.holds_close(close, *volume, stage)
+                || (is_check && self.writers.owes_confirmation(close.process, *volume))
                 || (is_exit
                     && self.routes.get(volume).is_some_and(|it| it.is_disowning_for(close.process)))
         });

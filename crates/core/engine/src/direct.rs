@@ -4,8 +4,8 @@
 //! that path wait, in the route or at the primary, gives no direct answer. The simulator compares the two.
 
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Journal, Op, PageCacheRole, RecoveryTable, SharedArea, Ticket,
-    VolumeId,
+    Answer, Arrival, Call, CallId, Journal, Op, PageCacheRole, ProcessId, RecoveryTable,
+    SharedArea, Ticket, VolumeId,
 };
 use emberfs_walk::Shortcut;
 
@@ -66,6 +66,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Shortcut for Engine<J, S, L> {
 
     fn opens_provisionally(&self) -> bool {
         !self.shared.config.trusts_clock
+    }
+
+    fn defer_confirmation(&mut self, process: ProcessId, volume: VolumeId) -> bool {
+        self.owe_confirmation(process, volume).is_some()
     }
 
     fn leads(&self, volume: VolumeId, began: Ticket) -> bool {

@@ -280,6 +280,10 @@ impl Namespace {
                 if !self.may_search(&call.caller, dir) {
                     return Some(Err(Errno::EACCES));
                 }
+                // A deferred confirmation is of one volume.
+                if call.caller.defers && target.volume != dir.volume {
+                    call.caller.began.take_if(|it| *it == emberfs_types::Ticket::PROVISIONAL);
+                }
                 (call.file, call.op) = (target, Op::GetAttr);
                 return self.answer(call);
             }

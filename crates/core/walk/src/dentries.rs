@@ -5,7 +5,7 @@
 //! credentials, and this node leads the volume at the path's end (R10). Any earlier volume on the
 //! path is crossed through fixed directories, which come from the map.
 
-use emberfs_types::{Caller, FileId, Name, Ticket};
+use emberfs_types::{Caller, FileId, Name, Ticket, VolumeId};
 
 use crate::Shortcut;
 
@@ -44,6 +44,13 @@ impl Dentries {
         self.is_valid = self.is_valid
             || (self.generation == engine.dentry_generation()
                 && self.steps.last().is_none_or(|(.., end)| engine.leads(end.volume, began)));
+    }
+
+    /// The same for a walk that has deferred its confirmation of a volume.
+    pub(crate) fn validate_in(&mut self, volume: VolumeId, engine: &dyn Shortcut) {
+        if self.steps.last().is_some_and(|(.., end)| end.volume == volume) {
+            self.validate(engine, Ticket::PROVISIONAL);
+        }
     }
 
     /// Looks up `name` in `dir`, which is `depth` steps from the start of the path.

@@ -10,7 +10,7 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use emberfs_types::{
-    Answer, Arrival, Call, Caller, Errno, FileId, Handle, Inode, Op, Ticket, VolumeId,
+    Answer, Arrival, Call, Caller, Errno, FileId, Handle, Inode, Op, ProcessId, Ticket, VolumeId,
 };
 
 use crate::walker::{Stop, Walker};
@@ -27,6 +27,10 @@ pub trait Shortcut {
 
     /// Whether an open can save a confirmation by being [provisional](Ticket::PROVISIONAL).
     fn opens_provisionally(&self) -> bool;
+
+    /// Gives a process that [defers](Caller::defers) the debt of confirming a volume, if that saves its present system
+    /// call a wait. The call's steps there may then be provisional.
+    fn defer_confirmation(&mut self, process: ProcessId, volume: VolumeId) -> bool;
 
     /// Whether this node may answer a system call that `began` then from its own state of a volume (R10).
     fn leads(&self, volume: VolumeId, began: Ticket) -> bool;
@@ -47,6 +51,8 @@ pub struct Rights {
     pub umask: u16,
     /// Where its absolute paths enter the mount.
     pub point: Option<Arc<[u8]>>,
+    /// The volume in which it has a debt already. It takes on none in another.
+    pub owed: Option<VolumeId>,
 }
 
 /// How a call on a path ends.
@@ -96,6 +102,7 @@ pub struct Walk {
     steps: Vec<(FileId, Op)>,
     /// The caller's credentials are lent to each call in turn.
     caller: Caller,
+    deferred_in: Option<VolumeId>,
 }
 
 impl Walk {
@@ -108,8 +115,15 @@ impl Walk {
     ) -> Self {
         let caller = rights.caller.clone();
         let walker = Arc::new(Walker::new(rights, dentries, directories));
-        let untried = op.may_be_provisional().then(|| op.clone().into());
-        Self { future: start(walker.clone(), op), untried, walker, steps: Vec::new(), caller }
+        let untried = (op.may_be_provisional() && !caller.defers).then(|| op.clone().into());
+        Self {
+            future: start(walker.clone(), op),
+            untried,
+            walker,
+            steps: Vec::new(),
+            caller,
+            deferred_in: None,
+        }
     }
 
     /// The file that the engine has opened for the walk, which must be released or handed over.
@@ -120,6 +134,16 @@ impl Walk {
     /// Who makes the call.
     pub const fn caller(&self) -> &Caller {
         &self.caller
+    }
+
+    /// The volume whose confirmation the walk has left as a debt.
+    pub const fn deferred_in(&self) -> Option<VolumeId> {
+        self.deferred_in
+    }
+
+    /// The volume of the process's debts, with the walk's own.
+    pub fn owed(&self) -> Option<VolumeId> {
+        self.deferred_in.or(self.walker.rights.owed)
     }
 
     /// Its lookups, and its other calls that have not failed.
@@ -172,15 +196,36 @@ impl Walk {
                 Op::Read { .. } if began == Ticket::PROVISIONAL => false,
                 _ => !must_queue,
             };
-            let caller = std::mem::take(&mut self.caller);
+            let is_deferred = self.deferred_in == Some(file.volume);
+            let ticket = if is_deferred { Ticket::PROVISIONAL } else { began };
+            let caller = Caller { began: Some(ticket), ..std::mem::take(&mut self.caller) };
             let mut call = Call { caller, file, handle, op, arrival: Arrival::Waiting };
             answer = may_be_direct.then(|| engine.answer_directly(&mut call)).flatten();
+            // Only now is it known whether the step crosses into another volume.
+            let is_exact = call.caller.began != Some(Ticket::PROVISIONAL);
+            if answer.is_none() && is_exact && self.defer(&call, engine) {
+                call.caller.began = Some(Ticket::PROVISIONAL);
+                answer = may_be_direct.then(|| engine.answer_directly(&mut call)).flatten();
+            }
             if answer.is_none() {
-                self.caller.clone_from(&call.caller);
+                self.caller = Caller { began: Some(began), ..call.caller.clone() };
                 return Progress::Ask(call);
             }
-            self.caller = call.caller;
+            self.caller = Caller { began: Some(began), ..call.caller };
         }
+    }
+
+    /// Takes on the debt of confirming a step's volume, if it may. Returns whether it has that debt.
+    fn defer(&mut self, Call { caller, file, .. }: &Call, engine: &mut dyn Shortcut) -> bool {
+        if caller.defers
+            && self.deferred_in.is_none()
+            && self.owed().is_none_or(|it| it == file.volume)
+            && engine.defer_confirmation(caller.process, file.volume)
+        {
+            self.deferred_in = Some(file.volume);
+            self.walker.state().dentries.validate_in(file.volume, engine);
+        }
+        self.deferred_in == Some(file.volume)
     }
 
     fn poll(&mut self, answer: Option<Answer>) -> Option<Conclusion> {

@@ -114,16 +114,13 @@ impl ChannelSlot {
         Some(is_in_log || self.was_unconfirmed.load(Relaxed))
     }
 
-    /// Pays the debts of the connection with a serial number, and returns whether they were safe. `None` if that
-    /// connection has ended.
-    pub fn pay(&self, serial: u32) -> Option<bool> {
-        let connection = self.connection.try_read().ok()?;
-        let connection = connection.as_ref().filter(|it| it.serial == serial)?;
-        if !connection.sender.has_debt() {
-            return Some(true);
-        }
-        connection.is_usable().then_some(())?;
-        Some(done(connection.ask(&Request::Pay, &[], Retry::Briefly)?.outcome)?.is_ok())
+    /// Does something with the connection that has a serial number, unless that has been replaced.
+    pub fn with_serial<T>(
+        &self,
+        serial: u32,
+        act: impl FnOnce(&Connection) -> Option<T>,
+    ) -> Option<T> {
+        act(self.connection.try_read().ok()?.as_ref().filter(|it| it.serial == serial)?)
     }
 }
 
@@ -424,9 +421,10 @@ impl Connection {
         if self.is_frozen() && (self.sender.is_closed() || !request.mutates()) {
             return self.wait_for_thaw(request, timeout);
         }
-        let before = self.before(request);
+        let (before, deferrer) = (self.before(request), debts::state_terms(self));
         let waiter = retry.publish(|| self.sender.ask(request, payload))?;
         let outcome = self.wait(&waiter, request, timeout);
+        deferrer.inspect(|it| it.take_debt(self));
         self.cache.insert(&waiter, before);
         Some(Reply { outcome, waiter })
     }
@@ -509,7 +507,7 @@ impl Connection {
 
     /// Whether the log is open. Closes it if the daemon is dead, or if the socket is needed and the
     /// program has closed it, or to get retired slots back once the daemon has thawed.
-    fn is_usable(&self) -> bool {
+    pub fn is_usable(&self) -> bool {
         let has_thawed = self.frozen_at.load(Relaxed) != u64::MAX && !self.is_frozen();
         if self.control.is_dead()
             || has_thawed

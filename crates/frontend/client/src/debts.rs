@@ -1,6 +1,7 @@
-//! Lets a link, a rename or a close return before its commit, under `emberfs exec --defer`.
+//! Lets a link, a rename or a close return before its commit, under `emberfs exec --defer`. In a guest, any call
+//! but a sync may also return before its confirmation (R10).
 //!
-//! Such a call leaves a *debt*. The process *pays* that, by waiting for the commit, before anything else can
+//! Such a call leaves a *debt*. The process *pays* that, by waiting after all, before anything else can
 //! learn of the call. If the debt is lost the process is killed instead, so it never confirms a lost change (R6).
 //!
 //! Invariants:
@@ -17,12 +18,12 @@ use std::os::fd::{IntoRawFd, RawFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicUsize};
 
-use emberfs_shm::{PAYMENT, Terms};
+use emberfs_shm::{PAYMENT, Request, Terms};
 use emberfs_types::{Version, VolumeId};
 use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, open};
 use rustix::process::{Pid, test_kill_process};
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Retry, done};
 use crate::hidden::LOCK_OWNERS;
 use crate::open_file::cached_stat;
 use crate::process::Process;
@@ -36,8 +37,7 @@ use crate::{nesting, settings, sys};
 /// system calls. Set it for programs that do neither, such as Dovecot (`journal/deferring.md`).
 pub const DEFER_VARIABLE: &str = "EMBERFS_DEFER";
 
-const MESSAGE: &[u8] =
-    b"emberfs: killed, since a link, rename or close that was deferred may be lost\n";
+const MESSAGE: &[u8] = b"emberfs: killed, since a call that was deferred may be lost\n";
 
 /// The pid in [`DEFER_VARIABLE`], or zero.
 static DEFERS_FOR: AtomicI32 = AtomicI32::new(0);
@@ -71,11 +71,14 @@ pub fn leave_commits_to_caller() {
     CALLER_COMMITS.store(true, Relaxed);
 }
 
+/// The process, if it was started to defer.
+fn deferrer() -> Option<&'static Process> {
+    (DEFERS_FOR.load(Relaxed) != 0).then(Process::get)?
+}
+
 /// The process, if it has a debt.
 fn debtor() -> Option<&'static Process> {
-    (DEFERS_FOR.load(Relaxed) != 0)
-        .then(Process::get)?
-        .filter(|it| it.debt.connection.load(SeqCst) != 0)
+    deferrer().filter(|it| it.debt.connection.load(SeqCst) != 0)
 }
 
 impl Process {
@@ -88,7 +91,7 @@ impl Process {
                 && !self.has_private_descriptors.load(SeqCst)
                 && !self.debt.has_stopped.load(SeqCst)
                 && !nesting::is_nested()
-                && test_kill_process(pid) != Err(rustix::io::Errno::SRCH)
+                && (pid.is_init() || test_kill_process(pid) != Err(rustix::io::Errno::SRCH))
         })
     }
 
@@ -101,22 +104,6 @@ impl Process {
         }
     }
 
-    /// Says on which terms the node may make a change by path, since only the node finds out its volume.
-    /// Returns whether there is a debt, for which the node may decline.
-    pub fn state_terms(&self, connection: &Connection) -> bool {
-        let owed = self.owed_volume(connection);
-        let is_left = CALLER_COMMITS.load(Relaxed) && connection.version >= Version::V5;
-        connection.sender.set_terms(Terms { defers: is_left || self.may_defer(connection), owed });
-        owed.is_some()
-    }
-
-    /// Notes that a link or a rename has returned before its commit.
-    pub fn note_deferred(&self, connection: &Connection, volume: VolumeId) {
-        if !CALLER_COMMITS.load(Relaxed) {
-            self.owe(connection, volume);
-        }
-    }
-
     /// Comes before a change, a sync, a lock or an unlock in a volume.
     pub fn pay_unless_in(&self, connection: &Connection, volume: VolumeId) {
         if self.owed_volume(connection).is_some_and(|owed| owed != volume) {
@@ -124,29 +111,65 @@ impl Process {
         }
     }
 
-    /// Records a debt, which the connection's log already counts. Any earlier one is in the same volume.
-    pub fn owe(&self, connection: &Connection, volume: VolumeId) {
-        self.debt.channel.store(connection.key.index(), SeqCst);
-        self.debt.volume.store(volume.0, SeqCst);
-        self.debt.connection.store(connection.serial, SeqCst);
+    /// Records the debt that a connection's log shows. If the process has one already, that covers it.
+    pub fn take_debt(&self, connection: &Connection) {
+        if let (None, Some(volume)) = (self.owed_volume(connection), connection.sender.debt()) {
+            self.debt.channel.store(connection.key.index(), SeqCst);
+            self.debt.volume.store(volume.0, SeqCst);
+            self.debt.connection.store(connection.serial, SeqCst);
+        }
+    }
+
+    fn with_creditor<T>(&self, act: impl FnOnce(&Connection) -> Option<T>) -> Option<T> {
+        let Debt { connection, channel, .. } = &self.debt;
+        self.channels.get(channel.load(SeqCst))?.with_serial(connection.load(SeqCst), act)
+    }
+
+    /// Forgets a debt that the node has seen end, and returns whether there is none now. Signals must be blocked.
+    fn is_paid(&self) -> bool {
+        if self.with_creditor(|it| Some(it.sender.debt())) == Some(None) {
+            self.debt.connection.store(0, SeqCst);
+        }
+        self.debt.connection.load(SeqCst) == 0
     }
 
     fn pay(&self) {
         let _guards = (sys::BlockedSignals::for_upgrade(), sys::NoCancellation::new());
-        let Debt { connection, channel, .. } = &self.debt;
-        let (serial, channel) = (connection.load(SeqCst), channel.load(SeqCst));
+        let through_log = |it: &Connection| {
+            it.is_usable().then_some(())?;
+            Some(done(it.ask(&Request::Pay, &[], Retry::Briefly)?.outcome)?.is_ok())
+        };
         // The guard outlives the connection, and its request reaches whichever daemon serves the mount.
-        let ask = |guard| sys::lock(sys::borrow(guard), libc::F_UNLCK, PAYMENT).is_ok();
-        let is_paid = serial == 0
-            || (self.channels.get(channel).and_then(|it| it.pay(serial)))
-                .unwrap_or_else(|| LOCK_OWNERS[channel].number().is_some_and(ask));
+        let through_guard = || {
+            let guard = LOCK_OWNERS[self.debt.channel.load(SeqCst)].number();
+            guard.is_some_and(|it| sys::lock(sys::borrow(it), libc::F_UNLCK, PAYMENT).is_ok())
+        };
+        let is_paid =
+            self.is_paid() || self.with_creditor(through_log).unwrap_or_else(through_guard);
         if !is_paid {
             self.kill(MESSAGE);
             // The first process of a pid namespace cannot kill itself.
             sys::exit(128 + libc::SIGKILL);
         }
-        connection.store(0, SeqCst);
+        self.debt.connection.store(0, SeqCst);
     }
+}
+
+/// Comes before each request. Gives the process if it may defer, and must [take](Process::take_debt) a debt from the reply.
+pub fn state_terms(connection: &Connection) -> Option<&'static Process> {
+    if CALLER_COMMITS.load(Relaxed) && connection.version >= Version::V5 && !has_debt() {
+        connection.sender.set_terms(Terms { commits_itself: true, ..Terms::default() });
+        return None;
+    }
+    let process = deferrer()?;
+    let owed = process.owed_volume(connection).filter(|_| !process.is_paid());
+    let defers = process.may_defer(connection);
+    connection.sender.set_terms(Terms { defers, owed, commits_itself: false });
+    defers.then_some(process)
+}
+
+pub fn has_debt() -> bool {
+    debtor().is_some()
 }
 
 /// Waits until what the process has deferred is committed. If that may be lost, this kills the process.
@@ -159,7 +182,7 @@ pub fn pay() {
 /// Pays, and defers nothing more. It comes before an exit or an `exec`, in the middle of which a signal's handler
 /// could still run, and with each `EIO`, after which the process may be fenced.
 pub fn pay_for_good() {
-    if let Some(process) = (DEFERS_FOR.load(Relaxed) != 0).then(Process::get).flatten() {
+    if let Some(process) = deferrer() {
         process.debt.has_stopped.store(true, SeqCst);
         pay();
     }

@@ -48,8 +48,8 @@ pub fn flush(lazy: &Lazy) -> Served<()> {
         let (process, volume) = (lazy.process, lazy.file().volume);
         if process.may_defer(connection) && connection.guard_exit(process).is_some() {
             process.pay_unless_in(connection, volume);
-            connection.sender.note_debt();
-            process.owe(connection, volume);
+            connection.sender.note_debt(volume);
+            process.take_debt(connection);
             return Some(Ok(()));
         }
         lazy.changes.commit(|| done(connection.ask(&request, &[], Retry::Briefly)?.outcome))

@@ -188,20 +188,16 @@ impl<'a> MountPath<'a> {
             connection.guard_exit(self.process)?;
         }
         let retry = if self.lazy.is_some() { Retry::Briefly } else { Retry::Never };
-        let ask = || loop {
-            let has_debt = request.mutates() && self.process.state_terms(connection);
-            let paths = [self.path, b"\0", second].map(IoSlice::new);
+        let ask = || {
+            let (paths, had_debt) =
+                ([self.path, b"\0", second].map(IoSlice::new), debts::has_debt());
             let reply = connection.ask(&request, &paths, retry)?;
-            match reply.outcome {
-                // The path may have led to another volume than the debt's.
-                Outcome::Declined if has_debt => {
-                    debts::pay();
-                    continue;
-                }
-                Outcome::Deferred(volume) => self.process.note_deferred(connection, volume),
-                _ => {}
+            if reply.outcome != Outcome::Declined || !had_debt || !request.mutates() {
+                return Some(reply);
             }
-            return Some(reply);
+            // The path may have led to another volume than the debt's.
+            debts::pay();
+            connection.ask(&request, &paths, retry)
         };
         if let reply @ Some(_) = Some(ask()?).filter(|reply| reply.outcome != Outcome::Unproven) {
             return reply;

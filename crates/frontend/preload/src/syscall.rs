@@ -9,26 +9,33 @@ use crate::forwarded::{before_clone, before_spawn, integer};
 use crate::hook::{Failure, Next, look_up_at_load};
 use crate::trampoline::{Arguments, Prepare, forward};
 
+/// Whether a system call needs no descriptor upgraded, and no debt paid.
+const fn is_quiet(number: libc::c_long) -> bool {
+    matches!(
+        number,
+        libc::SYS_futex_waitv
+            | libc::SYS_gettid
+            | libc::SYS_getpid
+            | libc::SYS_getrandom
+            | libc::SYS_getcpu
+            | libc::SYS_membarrier
+            | libc::SYS_clock_gettime
+            | libc::SYS_sched_yield
+            | libc::SYS_sched_getaffinity
+            | libc::SYS_timer_create
+            | libc::SYS_timer_delete
+            | libc::SYS_memfd_create
+            | libc::SYS_pidfd_open
+            | libc::SYS_capget
+    )
+}
+
 /// `syscall()` upgrades everything, unless the call is one that is known to need less.
 fn system_call(arguments: &Arguments) -> Result<(), Errno> {
     let fd = integer(arguments[1]).max(-1);
     match arguments[0].cast_signed() as libc::c_long {
-        libc::SYS_futex
-        | libc::SYS_futex_waitv
-        | libc::SYS_gettid
-        | libc::SYS_getpid
-        | libc::SYS_getrandom
-        | libc::SYS_getcpu
-        | libc::SYS_membarrier
-        | libc::SYS_clock_gettime
-        | libc::SYS_sched_yield
-        | libc::SYS_sched_getaffinity
-        | libc::SYS_tgkill
-        | libc::SYS_timer_create
-        | libc::SYS_timer_delete
-        | libc::SYS_memfd_create
-        | libc::SYS_pidfd_open
-        | libc::SYS_capget => {}
+        number if is_quiet(number) => {}
+        libc::SYS_futex | libc::SYS_tgkill => {}
         libc::SYS_dup3 => before_copy(fd, arguments[2])?,
         #[cfg(target_arch = "x86_64")]
         libc::SYS_dup2 => before_copy(fd, arguments[2])?,
@@ -125,7 +132,9 @@ unsafe extern "C-unwind" fn whole_system_call(
 pub unsafe fn unhooked(number: usize, arguments: Arguments) -> isize {
     type Function = unsafe extern "C-unwind" fn(usize, ...) -> isize;
     let [first, second, third, fourth, fifth, sixth] = arguments;
-    calls::pay();
+    if !is_quiet(number.cast_signed() as libc::c_long) {
+        calls::pay();
+    }
     match unsafe { std::mem::transmute::<*mut c_void, Option<Function>>(SYSCALL.get()) } {
         Some(next) => unsafe { next(number, first, second, third, fourth, fifth, sixth) },
         None => Failure::with(libc::ENOSYS),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use emberfs_cache::{Identity, Source};
 use emberfs_host::Handles;
-use emberfs_shm::{Attributes, Hints, Outcome, PathCall, Slot, Start, Terms};
+use emberfs_shm::{Attributes, Hints, Outcome, PathCall, Slot, Start};
 use emberfs_types::{Answer, CallId, Errno, FileId, Kind, LockOwner, Op, SetAttr, VolumeId, W_OK};
 use emberfs_walk::{Conclusion, PathOp, Place, Progress, Rights, Shortcut, Walk};
 
@@ -51,7 +51,8 @@ pub struct Job {
     pub will_list: bool,
     /// The flags, if the call is an open.
     pub open_flags: i32,
-    pub terms: Terms,
+    /// See [`emberfs_shm::Terms::commits_itself`].
+    pub commits_itself: bool,
 }
 
 impl Server {
@@ -132,14 +133,14 @@ impl Server {
         caller.task = emberfs_types::Task::Walk(self.now.0 as u32);
         let terms = channel.log.receiver.terms();
         caller.defers = terms.defers;
-        let rights = Rights { caller, is_real, umask, point };
+        let rights = Rights { caller, is_real, umask, point, owed: terms.owed };
         let will_list = matches!(call, PathCall::Open { flags, .. } if flags & OPENDIR == OPENDIR);
         Ok(Job {
             walk: Walk::new(op, rights, dentries, self.directories.clone()),
             identity,
             will_list,
             open_flags: if let PathCall::Open { flags, .. } = call { flags } else { 0 },
-            terms,
+            commits_itself: terms.commits_itself,
         })
     }
 
@@ -170,7 +171,9 @@ impl Server {
         let (process, exited) = (self.channel(id).process, self.channel(id).exited);
         // No step may pass a loss that the engine has yet to hear of (R6).
         let must_queue = exited || self.outputs.has_loss();
-        let conclusion = match job.walk.advance(answer, engine, must_queue) {
+        let progress = job.walk.advance(answer, engine, must_queue);
+        job.walk.deferred_in().inspect(|&volume| self.note_debt(id, volume));
+        let conclusion = match progress {
             // The engine has already handled the process's exit, and would never free the state of
             // a further call.
             _ if exited => Conclusion::Declined,
@@ -179,7 +182,8 @@ impl Server {
             }
             // The process pays its debt, and asks again.
             Progress::Ask(call)
-                if call.op.mutates() && job.terms.owed.is_some_and(|it| it != call.file.volume) =>
+                if call.op.mutates()
+                    && job.walk.owed().is_some_and(|it| it != call.file.volume) =>
             {
                 Conclusion::Declined
             }
@@ -190,7 +194,9 @@ impl Server {
             Progress::Ask(call) if matches!(call.op, Op::List { .. }) => {
                 return self.next_turn.push((Awaited::Path(id, slot, job), call));
             }
-            Progress::Ask(call) => {
+            Progress::Ask(mut call) => {
+                call.caller.defers |=
+                    job.commits_itself && matches!(call.op, Op::Link { .. } | Op::Rename { .. });
                 if call.op.mutates() {
                     self.channel(id).begin_change(slot, call.file.volume);
                 }
@@ -207,13 +213,14 @@ impl Server {
                 Outcome::Declined
             }
             Conclusion::Failed(errno) => Outcome::Failed(errno),
-            Conclusion::Done => match job.walk.steps().last() {
-                Some((dir, Op::Link { .. } | Op::Rename { .. })) if job.terms.defers => {
-                    self.channel(id).log.receiver.note_debt();
-                    Outcome::Deferred(dir.volume)
+            Conclusion::Done => {
+                if let Some((dir, Op::Link { .. } | Op::Rename { .. })) = job.walk.steps().last()
+                    && job.walk.caller().defers
+                {
+                    self.note_debt(id, dir.volume);
                 }
-                _ => Outcome::Done,
-            },
+                Outcome::Done
+            }
             Conclusion::Found(file, inode) => Outcome::Found(file, inode),
             Conclusion::Data(data) => return self.reply_with_data(id, slot, data),
             Conclusion::Opened { inode, access, created } => {

@@ -12,7 +12,8 @@
 //!      128 │ counters        the process's own counts   │
 //!      192 │ unconfirmed     its exit must be checked   │
 //!      200 │ debts           it has deferred a call     │
-//!      208 │ terms           for its changes by path    │
+//!      208 │ terms           for its next call          │
+//!      216 │ debt volume     where it has deferred it   │
 //!      256 │ 8 × slot: a state and an outcome         │
 //!     2304 │ 8 × doubt       only in an intent file     │
 //!     4096 ├────────────────────────────────────────────┤
@@ -52,6 +53,8 @@ pub const UNCONFIRMED: usize = 192;
 pub const DEBTS: usize = 200;
 /// The process's [`Terms`](crate::Terms). Since version 5.
 pub const TERMS: usize = 208;
+/// The volume of the latest debt. Since version 5.
+pub const DEBT_VOLUME: usize = 216;
 
 /// What became of a log's last logged append.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -261,7 +264,7 @@ fn golden() {
         inode: emberfs_types::InodeId(4),
     };
     let lock_probe = crate::LockProbe { channel: 5, number: 6 };
-    let terms = crate::Terms { defers: true, owed: Some(file.volume) };
+    let terms = crate::Terms { defers: true, owed: Some(file.volume), commits_itself: true };
     emberfs_golden::Golden::new("process-log")
         .postcard::<crate::Request>("request")
         .postcard::<crate::Outcome>("outcome")
@@ -281,7 +284,10 @@ fn golden() {
         .text("sync time", &SYNC_TIME.to_string())
         .text("guarded", &GUARDED.to_string())
         .text("appended", &format!("{:?}", (APPENDED, Appended::Lost.encode())))
-        .text("debts", &format!("{:?}", (DEBTS, TERMS, terms.encode(), crate::PAYMENT)))
+        .text(
+            "debts",
+            &format!("{:?}", (DEBTS, TERMS, DEBT_VOLUME, terms.encode(), crate::PAYMENT)),
+        )
         .text("socket", crate::SOCKET)
         .check();
 }

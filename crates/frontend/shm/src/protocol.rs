@@ -1,6 +1,6 @@
 //! The requests that a process puts in its log, and the node's replies.
 
-use emberfs_types::{Epoch, Errno, FileId, Inode, LockMode, R_OK, SetTime, VolumeId, W_OK};
+use emberfs_types::{Epoch, Errno, FileId, Inode, LockMode, R_OK, SetTime, W_OK};
 use serde::{Deserialize, Serialize};
 
 use crate::Slot;
@@ -279,6 +279,4 @@ pub enum Outcome {
     Opened { file: FileId, inode: Inode, open: OpenId, created: bool, token: Option<WriteToken> },
     /// This lock stands in the way.
     Conflict { mode: LockMode, start: u64, end: u64, pid: u32 },
-    /// The call succeeded, and has left a debt in this volume. It comes only on a process's [`crate::Terms`].
-    Deferred(VolumeId),
 }

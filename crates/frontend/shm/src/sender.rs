@@ -7,13 +7,14 @@ use std::sync::atomic::{AtomicU8, AtomicU32};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use emberfs_types::VolumeId;
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex::{self, Timespec};
 
 use crate::layout::{
-    self, APPENDED, ATTACHED, Appended, Counter, DEBTS, FREED, GENERATION, GUARDED, Generation,
-    Header, LOG_BYTES, OUTCOME_MAX, READ_MAX, REQUEST_MAX, RING_BYTES, RING_START, SLOTS,
-    SYNC_TIME, Slot, TAIL, TAKEN, TERMS, Tail, UNCONFIRMED, WRITE_MAX,
+    self, APPENDED, ATTACHED, Appended, Counter, FREED, GENERATION, GUARDED, Generation, Header,
+    LOG_BYTES, OUTCOME_MAX, READ_MAX, REQUEST_MAX, RING_BYTES, RING_START, SLOTS, SYNC_TIME, Slot,
+    TAIL, TAKEN, TERMS, Tail, UNCONFIRMED, WRITE_MAX,
 };
 use crate::memory::Memory;
 use crate::{ControlView, Outcome, Request, Terms, liveness};
@@ -134,16 +135,16 @@ impl Sender {
     }
 
     /// Notes that a close has been deferred.
-    pub fn note_debt(&self) {
-        self.memory.u64(DEBTS).fetch_add(1, SeqCst);
+    pub fn note_debt(&self, volume: VolumeId) {
+        self.memory.add_debt(volume);
     }
 
-    /// Whether the node has yet to say that all deferred calls are committed.
-    pub fn has_debt(&self) -> bool {
-        self.memory.u64(DEBTS).load(SeqCst) != 0
+    /// The volume of the process's deferred calls, until the node has said that none can be lost.
+    pub fn debt(&self) -> Option<VolumeId> {
+        self.memory.debt()
     }
 
-    /// Sets the terms of the process's next changes by path.
+    /// Sets the terms of the process's next call.
     pub fn set_terms(&self, terms: Terms) {
         self.memory.u64(TERMS).store(terms.encode(), Relaxed);
     }

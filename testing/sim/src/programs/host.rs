@@ -128,8 +128,6 @@ fn sight(table: &ProcessTable, process: ProcessId, locks: &[SharedLock], now: In
 #[derive(Default)]
 pub struct Closes {
     unlocking: BTreeMap<CallId, Close>,
-    /// The deferred calls, each of which its process pays for at once.
-    deferred: BTreeMap<CallId, ProcessId>,
     ended: VecDeque<(CallId, Answer)>,
 }
 
@@ -143,9 +141,6 @@ impl Closes {
         engine: &mut Engine,
     ) -> bool {
         let process = call.caller.process;
-        if call.caller.defers {
-            self.deferred.insert(id, process);
-        }
         if !is_program(process) || call.op != flush(process) {
             return false;
         }
@@ -161,15 +156,12 @@ impl Closes {
     }
 
     pub fn owns(&self, id: CallId) -> bool {
-        self.unlocking.contains_key(&id) || self.deferred.contains_key(&id)
+        self.unlocking.contains_key(&id)
     }
 
     pub fn handle_answer(&mut self, id: CallId, answer: Answer, engine: &mut Engine) {
-        let answer = match (self.unlocking.remove(&id), self.deferred.remove(&id)) {
-            (Some(close), _) if answer.is_ok() => engine.handle_close(id, close),
-            (_, Some(process)) if answer.is_ok() => engine.handle_payment(id, process),
-            _ => Some(answer),
-        };
+        let close = self.unlocking.remove(&id).expect("it is one of these");
+        let answer = if answer.is_ok() { engine.handle_close(id, close) } else { Some(answer) };
         self.ended.extend(answer.map(|it| (id, it)));
     }
 

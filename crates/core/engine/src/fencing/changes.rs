@@ -46,6 +46,15 @@ struct ProvisionalOpen {
     ticket: Option<Ticket>,
 }
 
+/// The handle of a [deferred confirmation](crate::debts), which is kept as a provisional open of no file.
+const NO_HANDLE: Handle = Handle(u64::MAX);
+
+impl Appended {
+    fn is_debt_of(&self, process: ProcessId) -> bool {
+        self.change.process == Some(process) && self.open.is_some_and(|it| it.handle == NO_HANDLE)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Changes {
     /// In order of position.
@@ -93,9 +102,10 @@ impl<L: RecoveryTable> Writers<L> {
             && self.changes.leased.values().all(VecDeque::is_empty)
     }
 
-    /// The processes that have been told of a change which is not known to be committed.
+    /// The processes that have been told of a change which is not known to be committed, or owe a confirmation.
     pub fn uncommitted_writers(&self) -> impl Iterator<Item = ProcessId> {
-        let appended = self.changes.appended.values().flatten().filter(|it| it.open.is_none());
+        let counts = |it: &&Appended| it.open.is_none_or(|open| open.handle == NO_HANDLE);
+        let appended = self.changes.appended.values().flatten().filter(counts);
         let leased = self.changes.leased.values().flatten().map(|(it, _)| it);
         appended.map(|it| &it.change).chain(leased).filter_map(|it| it.process)
     }
@@ -138,6 +148,30 @@ impl<L: RecoveryTable> Writers<L> {
         self.put(&slot, &RecoveryEntry::Provisional(change, position, handle));
         self.track_provisional(change, position, (handle, Some(ticket)), slot);
         Some(())
+    }
+
+    /// The same for all that a process is told of a volume. It replaces the process's last debt of this epoch.
+    pub fn owe_confirmation(
+        &mut self,
+        process: ProcessId,
+        volume: VolumeId,
+        (ticket, position): (Ticket, Position),
+    ) -> Option<()> {
+        let slot = self.reserve()?;
+        let earlier = self.changes.appended.get_mut(&volume).and_then(|all| {
+            let is_it =
+                |it: &Appended| it.is_debt_of(process) && it.position.epoch == position.epoch;
+            all.remove(all.iter().rposition(is_it)?)
+        });
+        let change = Unconfirmed { process: Some(process), volume, inodes: [None; 2] };
+        self.put(&slot, &RecoveryEntry::Provisional(change, position, NO_HANDLE));
+        self.track_provisional(change, position, (NO_HANDLE, Some(ticket)), slot);
+        self.free(earlier.and_then(|it| it.slot));
+        Some(())
+    }
+
+    pub fn owes_confirmation(&self, process: ProcessId, volume: VolumeId) -> bool {
+        self.changes.appended.get(&volume).into_iter().flatten().any(|it| it.is_debt_of(process))
     }
 
     pub(super) fn track_provisional(

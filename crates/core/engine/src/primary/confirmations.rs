@@ -141,7 +141,10 @@ impl Primary {
         }
         let is_local = job.node == env.shared.config.node;
         let is_plain = is_local && matches!(request.reliance, Reliance::None);
-        let began = request.caller.began;
+        // A waiter would get its lock from a deposed primary, and have no debt for that.
+        let may_grant =
+            matches!(request.op, Op::Lock { .. }) && self.locks.has_waiters(request.inode);
+        let began = request.caller.began.filter(|&it| it != Ticket::PROVISIONAL || !may_grant);
         let is_sure = match request.op {
             _ if !is_plain => {
                 is_local && began.is_some_and(|it| env.replicator.is_confirmed(self.volume, it))

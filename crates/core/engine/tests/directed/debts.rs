@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Answer, Arrival, Call, Caller, Errno, FileId, Name, Op, ProcessId, Reply};
+use emberfs_types::{
+    Answer, Arrival, Call, Caller, Errno, FileId, Name, Op, ProcessId, Reply, Ticket,
+};
 
 use crate::rig::{A, B, Open, Rig, write};
 
@@ -63,5 +65,49 @@ fn a_lost_debt_cannot_be_paid_after_another_call_has_had_its_error() {
     rig.run(LONG);
     assert_eq!(rig.call(open, write("later")), Err(Errno::EIO));
     assert_eq!(rig.check_exit(open), Ok(Reply::Done));
+    assert_eq!(rig.pay(open), Err(Errno::EIO));
+}
+
+/// Begins a `stat` on a guest that leads the file's volume, ahead of its confirmation.
+fn stat_unconfirmed(rig: &mut Rig, open: Open) -> Option<Answer> {
+    let (process, engine) = (ProcessId { pid: open.pid, started: 0 }, rig.shortcut(A));
+    assert!(engine.defer_confirmation(process, open.file.volume));
+    let began = Some(Ticket::PROVISIONAL);
+    let caller = Caller { process, defers: true, began, ..Caller::default() };
+    let (file, arrival) = (open.file, Arrival::Waiting);
+    engine.answer_directly(&mut Call { caller, file, handle: None, op: Op::GetAttr, arrival })
+}
+
+fn with_guests_file() -> (Rig, Open) {
+    let mut rig = Rig::of_guests();
+    let open = rig.create(A);
+    rig.run(LONG);
+    (rig, open)
+}
+
+#[test]
+fn a_guests_early_answer_can_be_paid_for_only_if_a_replica_confirms_it() {
+    for is_cut_off in [false, true] {
+        let (mut rig, open) = with_guests_file();
+        rig.isolate(if is_cut_off { &[A] } else { &[] });
+        assert!(stat_unconfirmed(&mut rig, open).is_some());
+        assert_eq!(rig.pay(open).is_err(), is_cut_off);
+    }
+}
+
+#[test]
+fn a_deferred_confirmation_outlives_a_handover_but_not_a_takeover() {
+    let (mut rig, open) = with_guests_file();
+    stat_unconfirmed(&mut rig, open).unwrap().unwrap();
+    rig.hand_over(A, B);
+    assert_eq!(rig.pay(open), Ok(Reply::Done));
+
+    let (mut rig, open) = with_guests_file();
+    rig.isolate(&[A]);
+    stat_unconfirmed(&mut rig, open).unwrap().unwrap();
+    rig.crash(A);
+    rig.run(LONG);
+    rig.heal();
+    rig.run(LONG);
     assert_eq!(rig.pay(open), Err(Errno::EIO));
 }

@@ -158,7 +158,11 @@ impl Shard {
                     let engine = &mut Counted(&mut self.engine, &mut self.activity);
                     self.library.handle_answer(id, Err(Errno::EINTR), engine);
                 }
-                Output::Call(id, call) => self.admit(id, call),
+                Output::Call(id, mut call) => {
+                    let engine = &mut Counted(&mut self.engine, &mut self.activity);
+                    self.library.defer_confirmation(id, &mut call, engine);
+                    self.admit(id, call);
+                }
                 Output::Walk(id) => {
                     self.library.begin_walk(id, &mut Counted(&mut self.engine, &mut self.activity));
                 }

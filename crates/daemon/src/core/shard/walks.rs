@@ -1,7 +1,7 @@
 //! Lends a shard's engine to the library's server.
 
 use emberfs_cache::Source;
-use emberfs_types::{Answer, Call, Caller, Ticket, VolumeId};
+use emberfs_types::{Answer, Call, Caller, ProcessId, Ticket, VolumeId};
 use emberfs_walk::Shortcut;
 
 use crate::activity::Activity;
@@ -21,6 +21,10 @@ impl Shortcut for Counted<'_> {
 
     fn opens_provisionally(&self) -> bool {
         self.0.opens_provisionally()
+    }
+
+    fn defer_confirmation(&mut self, process: ProcessId, volume: VolumeId) -> bool {
+        self.0.defer_confirmation(process, volume)
     }
 
     fn leads(&self, volume: VolumeId, began: Ticket) -> bool {
