@@ -60,20 +60,20 @@ fn operations_keep_to_their_budgets() {
 #[test]
 fn operations_in_a_guest_keep_to_their_budgets() {
     let budgets = [
-        ("deliver", [(5, 65)]),
-        ("log in", [(2, 45)]),
-        ("FETCH", [(2, 135)]),
-        ("SEARCH", [(1, 140)]),
-        ("flag one", [(3, 35)]),
-        ("COPY", [(9, 215)]),
-        ("STORE", [(3, 58)]),
-        ("EXPUNGE", [(6, 82)]),
-        ("APPEND", [(9, 86)]),
-        ("cp -r", [(2, 60)]),
-        ("tar x", [(2, 105)]),
-        ("rsync", [(46, 320)]),
+        ("deliver", [(5, 6)]),
+        ("log in", [(2, 8)]),
+        ("FETCH", [(2, 25)]),
+        ("SEARCH", [(1, 3)]),
+        ("flag one", [(4, 5)]),
+        ("COPY", [(9, 11)]),
+        ("STORE", [(4, 5)]),
+        ("EXPUNGE", [(6, 7)]),
+        ("APPEND", [(11, 12)]),
+        ("cp -r", [(2, 10)]),
+        ("tar x", [(2, 5)]),
+        ("rsync", [(46, 90)]),
         ("find", [(0, 48)]),
-        ("rm -r", [(3, 75)]),
+        ("rm -r", [(4, 52)]),
     ];
     check(&["--guest"], ["library"], &budgets);
 }
