@@ -83,6 +83,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [What bounds a Maildir delivery, and Dovecot's](deliveries.md)
 - [The three commits of a Dovecot delivery](dovecot-commits.md)
 - [Deferring the commits of links, renames and closes](deferring.md)
+- [A guest's confirmations: as debts, or until the next pause](guest-debts.md)
 - [Counting the commits and round trips of everyday operations](operations.md)
 - [One lock for each lazy file](lazy-file-locks.md)
 - [One configuration of the mount](one-configuration.md)

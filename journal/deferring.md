@@ -43,3 +43,32 @@ Someone else attacked the first version on real programs.
 3. A process that was fenced earlier is killed at its next payment. It now stops deferring at its first `EIO`, but after an `exec` the library does not know of that.
 
 20,763 confirmed deliveries through reloads, moves, cuts and kills lost nothing, and on a healthy cluster nobody was killed.
+Real Dovecot then passed the audit's `deferring.plan`, with Maildir and with mdbox. A library that never pays fails it.
+
+## What it gained
+
+These are medians of three alternating rounds, in ms, on tmpfs with nodes 1 ms apart, at the primary. The machine had about three runnable threads for each core,
+so all the times are high. The commits are exact counts, which [CI holds](operations.md).
+
+| | before | deferring | commits now |
+| --- | --- | --- | --- |
+| a delivery | 25 | 18 | 4, from 7 |
+| `COPY` of 100 | 485 | 112 | 7 |
+| `STORE` on 100 | 202 | 42 | 2 |
+| `cp -r` of 200 files | 469 | 168 | 1 |
+| `tar x` | 487 | 320 | 1 |
+| `rsync` | 1,684 | 882 | about one for each file |
+
+On a disk under the same load, a delivery went from 19 to 17 ms against 4.1 on ext4, a `COPY` from 385 to 129 against 14, and a `STORE` from 167 to 56 against 3.
+
+## What is left
+
+**A delivery waits for four commits, and the target was three.** Three are Dovecot's own syncs, of the message, of `new` and of the list of UIDs. The fourth pays for closing the index's log and cache.
+With `mail_fsync = never`, LMTP would wait for only one or two, and case DF2 finds that safe for Maildir, since the rename's debt covers all that came before it.
+The example does not use that, because the same file would lose mail on any other file system.
+
+`rsync` still pays for each file, since it reports each through a pipe.
+
+**Away from the primary, deferring gains little**, since a change from another node returns only once it is committed. A delivery there makes 41 remote calls, and 13 of its waits are commits.
+We meant to send each path as one request, but a trace showed that this would save at most 7 of those 54 round trips. Most paths need only one lookup.
+They need it because the node gives back its lease on the Maildir at each change of the lock file, and then asks for every name again. A lease that outlives its holder's own changes would save 13 more.
