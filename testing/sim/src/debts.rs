@@ -20,7 +20,7 @@ impl Debts {
         let (caller, is_rename) = (&mut call.caller, matches!(call.op, Op::Rename { .. }));
         caller.defers = caller.defers
             && (is_rename || engine.opens_provisionally())
-            && !engine.is_fenced(caller.process);
+            && engine.may_defer(caller.process);
         if caller.defers {
             self.calls.insert(id, (caller.process, None));
             if !is_walk && engine.defer_confirmation(caller.process, call.file.volume) {

@@ -68,6 +68,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Shortcut for Engine<J, S, L> {
         !self.shared.config.trusts_clock
     }
 
+    fn may_defer(&self, process: ProcessId) -> bool {
+        !self.is_fenced(process)
+    }
+
     fn defer_confirmation(&mut self, process: ProcessId, volume: VolumeId) -> bool {
         self.owe_confirmation(process, volume).is_some()
     }

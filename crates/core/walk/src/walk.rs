@@ -28,6 +28,9 @@ pub trait Shortcut {
     /// Whether an open can save a confirmation by being [provisional](Ticket::PROVISIONAL).
     fn opens_provisionally(&self) -> bool;
 
+    /// Whether a process could pay a debt. One that has been fenced cannot, and would be killed for nothing.
+    fn may_defer(&self, process: ProcessId) -> bool;
+
     /// Gives a process that [defers](Caller::defers) the debt of confirming a volume, if that saves its present system
     /// call a wait. The call's steps there may then be provisional.
     fn defer_confirmation(&mut self, process: ProcessId, volume: VolumeId) -> bool;
@@ -165,6 +168,7 @@ impl Walk {
         must_queue: bool,
     ) -> Progress {
         if self.caller.began.is_none() {
+            self.caller.defers = self.caller.defers && engine.may_defer(self.caller.process);
             self.walker.state().dentries.begin(&self.caller, engine.dentry_generation());
         }
         if let Some(op) =

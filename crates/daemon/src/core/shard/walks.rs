@@ -23,6 +23,10 @@ impl Shortcut for Counted<'_> {
         self.0.opens_provisionally()
     }
 
+    fn may_defer(&self, process: ProcessId) -> bool {
+        self.0.may_defer(process)
+    }
+
     fn defer_confirmation(&mut self, process: ProcessId, volume: VolumeId) -> bool {
         self.0.defer_confirmation(process, volume)
     }
