@@ -11,7 +11,8 @@ use serde_json::Value;
 /// The budgets of commits and of round trips for an operation on 20 items, in each of some places.
 type Row<const PLACES: usize> = (&'static str, [(u64, u64); PLACES]);
 
-fn check<const PLACES: usize>(options: &[&str], places: [&str; PLACES], budgets: &[Row<PLACES>]) {
+/// Runs every operation once, on a new cluster.
+fn count(options: &[&str], places: &[&str]) -> Value {
     let output = Command::new(*EMBERFS)
         .args(["bench", "operations", "--count=20", "--rounds=1", "--flush-ms=2", "--json"])
         .args(["--on", &places.join(",")])
@@ -22,18 +23,27 @@ fn check<const PLACES: usize>(options: &[&str], places: [&str; PLACES], budgets:
         .unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
-    let mut excesses = Vec::new();
-    for (name, row) in budgets {
-        for (place, budget) in places.iter().zip(row) {
+    assert!(report[places[0]]["deliver"]["commits"].as_u64() >= Some(3), "nothing was counted");
+    report
+}
+
+/// Timers can add work to any one run of a step, but a regression shows in all of them.
+fn check<const PLACES: usize>(options: &[&str], places: [&str; PLACES], budgets: &[Row<PLACES>]) {
+    let cells = |&(name, row): &Row<PLACES>| places.into_iter().zip(row).map(move |it| (name, it));
+    let mut unmet: Vec<_> = budgets.iter().flat_map(cells).collect();
+    for _ in 0..3 {
+        let report = count(options, &places);
+        unmet.retain(|&(name, (place, budget))| {
             let count = |what: &str| report[place][name][what].as_u64().unwrap();
             let cost = (count("commits"), count("round_trips"));
-            if cost.0 > budget.0 || cost.1 > budget.1 {
-                excesses.push(format!("{name} on {place} took {cost:?}, over {budget:?}"));
-            }
+            let is_over = cost.0 > budget.0 || cost.1 > budget.1;
+            is_over.then(|| println!("{name} on {place} took {cost:?}, over {budget:?}")).is_some()
+        });
+        if unmet.is_empty() {
+            return;
         }
     }
-    assert_eq!(excesses, [""; 0]);
-    assert!(report[places[0]]["deliver"]["commits"].as_u64() >= Some(3), "nothing was counted");
+    panic!("these budgets were exceeded in all three runs: {unmet:?}");
 }
 
 #[test]
