@@ -20,6 +20,8 @@ These are round trips in a row, commits included, from `emberfs bench operations
 
 Debts cannot help `FETCH` much, since Dovecot writes to its client after nearly every message, and each write pays. They do nothing for a process that only reads, which has no exit guard to pay through.
 
+Four of a guest's budgets of commits rose, by one or two: flagging, `STORE`, `APPEND` and `rm -r`. Their budgets of round trips, which include those commits, fell from 35, 58, 86 and 75 to 5, 5, 12 and 52.
+
 ## Debts
 
 A confirmation shows that the node had no successor at any earlier time. So one before each output vouches for all the calls since the last, as far as anyone outside can tell.
