@@ -89,19 +89,21 @@ pub fn ssh() -> Result<Command> {
 
 /// The server may be in another time zone than the operator.
 fn with_exact_times(mut arguments: Vec<OsString>) -> Vec<OsString> {
-    let option = match arguments.first().and_then(|it| it.to_str()) {
-        Some("backup") => "--at",
-        Some("undelete") => "--since",
+    let options: &[_] = match arguments.first().and_then(|it| it.to_str()) {
+        Some("backup") => &["--at", "--removed-since"],
+        Some("undelete") => &["--since"],
         _ => return arguments,
     };
-    let (joined, mut is_value) = (format!("{option}="), false);
-    for argument in &mut arguments {
-        let text = argument.to_string_lossy().into_owned();
-        let prefix = if is_value { "" } else { &joined };
-        if let Some(time) = text.strip_prefix(prefix).and_then(without_zone) {
-            *argument = format!("{prefix}{time}").into();
+    for &option in options {
+        let (joined, mut is_value) = (format!("{option}="), false);
+        for argument in &mut arguments {
+            let text = argument.to_string_lossy().into_owned();
+            let prefix = if is_value { "" } else { &joined };
+            if let Some(time) = text.strip_prefix(prefix).and_then(without_zone) {
+                *argument = format!("{prefix}{time}").into();
+            }
+            is_value = text == option;
         }
-        is_value = text == option;
     }
     arguments
 }
@@ -117,7 +119,8 @@ fn a_local_time_is_sent_as_the_moment_that_it_is_here() {
     let sent =
         |line: &str| with_exact_times(line.split(' ').map(Into::into).collect()).join(" ".as_ref());
     let exact = without_zone("2025-01-31").unwrap();
-    for line in ["backup restore 14:00 --at DAY", "undelete --since=DAY 14:00"] {
+    for line in ["backup restore 14:00 --at DAY --removed-since DAY", "undelete --since=DAY 14:00"]
+    {
         assert_eq!(sent(&line.replace("DAY", "2025-01-31")), *line.replace("DAY", &exact));
     }
     for line in ["undelete a --since 2h", "exec program --at 14:00"] {
