@@ -47,3 +47,50 @@ On 32 cores all this hides behind four threads that mostly poll. So what to spee
 
 With `engine_threads = 4`, the engine took 2.6 cores and starved the tunnel, whose round trip rose to 16 ms. The restart had also left four servers with no primary, so that run compares with nothing.
 A node at rest used half a core, in its polling loop.
+
+## 249 servers, with the mirror and the commit lane
+
+The target has 1,200 servers. We could have 2,048 cores, so this is **249 servers of eight cores**, in three sites, with 7,968 volumes and up to 32 peers each. Creating the volumes from every server took about a minute.
+It is a release build with the mirror, the commit lane, brief leases and stragglers, and an old profile. It lacks two later cuts for small machines: the completion thread, and the end of polling at rest.
+Each column is one run of 10 s. A cell has the median server, the 90th percentile and the last.
+
+| | the floor | emberfs, half the load | emberfs |
+| --- | --- | --- | --- |
+| the limit: a round trip and a flush at rest, p50; the sum of their p99s, ms | 2.5; 9.0 | 2.4; 6.8 | 2.3; 6.6 |
+| writes a second, of 3,100 or 1,550: the median server; the fleet | 3,096 | 1,526; 360,000 | **2,034; 510,000 of 772,000** |
+| write + fsync: p50, ms | 6.2, 13, 2,781 | 6.8, 40, 10,352 | 129, 3,915, 10,838 |
+| **p99, ms** | 18, 62, 4,113 | **87, 2,525, 12,306** | **6,430, 10,234, 14,252** |
+| the median server's typical write: late; in `write`; in `fsync` | | 0.23; 0.04; 6.6 | 109; 1.5; 33 |
+| its slowest 1% | | 121; 8.2; 36 | 7,323; 12; 27 |
+| a round trip and a flush under the load, p50 | 3.6; 0.4 | 4.8; 0.6 | 5.0; 0.7 |
+| a poll, which needs neither, p50 | | 0.46, 4.3, 49 | 2.7, 8.8, 28 |
+| cores: busy; idle; stolen | 5.0; 2.6; 0.3 | 4.5; 2.5; 0.8 | 5.1; 2.1; 0.7 |
+| the two engine threads: running; waiting for a core | 0.8; 0.06 (at rest) | 1.63; 0.32 | 1.56; 0.39 |
+| callers; digestion and compaction; the flusher; other threads | 0.96 | 0.86; 0.34; 0.13; 0.13 | 0.87; 0.48; 0.14; 0.17 |
+| the tunnel and the kernel, which is the rest | | 1.4 | 1.9 |
+| the disk: share of the time busy; MB/s | 0.19; 48 | 0.45; 123 | 0.47; 203 |
+| TCP segments sent a second | 37,000 | 65,000 | 88,000 |
+
+None of 11 million writes failed, and every mailbox read back right. One server led no volume when the second run began, and so had no load.
+Only 218 servers reported the floor, and 21 of those had no figures. The one that we looked at had dialled its neighbour before that listened. The run on the local disk did not end in time, because it waited for those servers.
+
+| cores stolen by the host | servers, at half the load | their median p50 and p99, ms | servers, at the whole load | p50, p99 |
+| --- | --- | --- | --- | --- |
+| under 0.3 | 55 | 4.6, 48 | 72 | 29, 3,610 |
+| 0.3 to 1 | 90 | 5.9, 52 | 88 | 85, 5,620 |
+| 1 to 2 | 63 | 8.7, 102 | 58 | 749, 7,082 |
+| over 2 | 41 | 64, 2,561 | 30 | 4,507, 10,821 |
+
+**At half the load the typical write waits for the link:** 5.4 of its 6.6 ms are a round trip and a flush. That is 2.8 times the limit at rest, and level with the floor.
+The last servers are those whose hosts stole over two cores.
+
+**At the whole load nearly every server falls behind, even where nothing is stolen.** Both engine threads run or wait for a core all the time, while two cores are idle. This is worse than on nine servers, which made 2,550 to 2,840 writes
+a second. The fleets differ in their peers, 32 against 8, and in their builds, and we ran neither build on the other fleet. So this does not show that the speed work helped such machines, nor that it did not harm them.
+
+## What stands in the way
+
+1. **The engine's work for each call, on a machine with few cores.** The default allows a third of the cores, and the load needs over two of these. A third thread would find an idle core.
+2. **Packets.** A server sends about 30 segments for each commit at half the load, and that count includes its work as a replica and the tunnel's own. With nine shards and 32 peers, hardly any two records share one. One connection for each peer would let batches grow with the load.
+3. **Waking callers from the engine threads**, which the completion thread now does. It gave two saturated threads 17 to 23% [on one machine](work-per-call.md).
+
+On 32 idle cores none of these shows: see [the scorecards](scorecards.md).
