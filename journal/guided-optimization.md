@@ -37,3 +37,9 @@ stall, and would not risk it on the engine thread for this gain. mimalloc turns 
 
 - The first profile had no engine in it, because daemons and workers are killed and counts are written at exit. They now count in a mapped file. That mode cannot hold value profiles, so indirect calls are not promoted.
 - A polling thread runs its idle loop about forty times as often as all other code together, by our estimate. So most of the training runs on five cores, where nodes do not poll.
+
+## A profile that stalls the compiler
+
+We trained a new profile after the mirror and the commit lane, on a busy machine. With it, linking the `emberfs` program took about 14 minutes instead of 3, on one core, in LLVM's register coalescer.
+We guessed that the argument parser had become one huge function, since every process start counts as hot. But a profile without the 389 functions that have `clap` in their names had not linked after six minutes either.
+So the tree keeps the earlier profile, and functions that have changed since are optimized without one. The new one is in f04a59fc. The next step is to find the function, with `-Zllvm-time-trace`.

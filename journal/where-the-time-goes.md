@@ -91,6 +91,6 @@ a second. The fleets differ in their peers, 32 against 8, and in their builds, a
 
 1. **The engine's work for each call, on a machine with few cores.** The default allows a third of the cores, and the load needs over two of these. A third thread would find an idle core.
 2. **Packets.** A server sends about 30 segments for each commit at half the load, and that count includes its work as a replica and the tunnel's own. With nine shards and 32 peers, hardly any two records share one. One connection for each peer would let batches grow with the load.
-3. **Waking callers from the engine threads**, which the completion thread now does. It gave two saturated threads 17 to 23% [on one machine](work-per-call.md).
+3. **Waking callers from the engine threads**, which the completion thread now does. It gave two saturated threads a fifth more [on one machine](work-per-call.md).
 
 On 32 idle cores none of these shows: see [the scorecards](scorecards.md).
