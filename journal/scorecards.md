@@ -136,3 +136,62 @@ The server's runs lasted 5 s. In the second table, the host was busy in every ru
 
 Beside 10,000 pollers the p99 on tmpfs was 0.70, 0.66 and 0.57 ms. A minute's burst made 274 MB/s, with a p99 of 5.1 ms and a worst second of 41.
 Part of that shortfall came from the virtual machine, whose host supplies memory slowly on its first use. Once we had touched the memory beforehand, 7ee82d75 made 360 MB/s for 20 s, with a p99 of 5.6 ms.
+
+## The published table of ca98e050
+
+One node was loaded, for 8 s. Each build had its own Dovecot example, and only that of ca98e050 had `mail_fsync = always`.
+
+| | release 0.4.0 | ca98e050 | ext4 beside ca98e050 |
+| --- | --- | --- | --- |
+| write + fsync, p99 in ms: journals on disk | 1.8, 1.3, 3.8 | 2.2, 3.7, 3.5 | 1.8, 1.5, 2.4 |
+| its median | 0.50, 0.52, 0.56 | 0.85, 1.01, 1.04 | 0.61, 0.53, 0.57 |
+| p99, journals on tmpfs | 0.48, 0.50, 0.42 | 0.51, 0.60, 0.62 | |
+| the primary's cores, on disk | 4.2, 4.2, 4.2 | 4.0, 4.1, 4.1 | |
+| Dovecot's deliveries a second: journals on disk | 1,748, 1,720, 1,647 | 894, 916, 796 | 1,213, 1,235, 1,195 |
+| journals on tmpfs | 2,306, 2,149, 2,376 | 1,847, 1,810, 1,692 | |
+
+## One flush, the commit lane and two threads (e9710a76)
+
+Both builds came from `make build`. **That of e9710a76 had a stale profile**, since a new one made the compiler take 14 minutes. The server's runs lasted 5 s, with e9710a76's load and Dovecot example for both.
+Our processors waited for the host's for 7, 16 and 36 s in the runs of 0.5.0 (44dbb9e9), and for 5, 6 and 2 s in those of e9710a76. That flatters the new build, most in the third pair.
+Times are in ms. Three nodes' loads share 32 processors and one disk, and so do the three loads on ext4, which fell far behind in three runs of six.
+
+| every node loaded | 0.5.0 | e9710a76 | target |
+| --- | --- | --- | --- |
+| disk: median | 1.97, 1.56, 3.64 | 1.51, 1.51, 1.40 | |
+| p99 | 8.1, 5.6, 49 | 6.9, **5.8**, 4.0 | ext4's |
+| ext4's p99 | 297, 6.5, 466 | 386, 3.6, 4.4 | |
+| the worst second of any node | 15, 10, 110 | 16, 15, 7.7 | 3 times the p99 |
+| the node's cores; its callers' | 3.9, 4.4, 4.5; 2.5, 2.8, 1.7 | **4.1, 4.4, 4.1**; 1.9, 2.1, 2.1 | 2.2 |
+| tmpfs: median | 0.25, 0.40, 0.25 | 0.26, 0.28, 0.31 | |
+| p99 | 0.96, 2.43, 0.89 | **0.74, 0.81, 1.13** | 0.4 |
+| the worst second | 1.8, 3.4, 1.3 | 1.5, 1.4, 1.4 | 3 times the p99 |
+| the node's cores | 4.7, 4.2, 4.7 | **3.9, 4.1, 3.6** | 2.2 |
+| 1 ms apart: median | 1.62, 2.00, 1.78 | 1.46, 1.39, 1.46 | |
+| p99 | 4.9, 7.5, 18 | **3.0, 3.8, 3.6** | 1.4 |
+| the worst second | 18, 17, 97 | 5.4, **14, 28** | 3 times the p99 |
+| the floor's p99: on disk; on tmpfs | 1.9, 1.8, 2.9; 0.14, 0.14, 0.14 | 1.7, 1.8, 1.8; 0.15, 0.15, 0.15 | |
+
+| one node loaded | 0.5.0 | e9710a76 |
+| --- | --- | --- |
+| disk: median | 0.81, 0.88, 0.97 | 0.80, 0.77, 0.72 |
+| p99 | 1.9, 4.1, 2.8 | 3.1, 2.8, 1.8 |
+| ext4's p99 | 1.3, 1.4, 3.0 | 1.3, 1.3, 2.4 |
+| the node's cores; its callers', of which about 1.8 are not polling for commits | 4.2, 4.2, 4.2; 3.6, 3.6, 4.0 | 2.6, 2.7, 2.6; 2.1, 2.2, 2.0 |
+| tmpfs: median | 0.19, 0.20, 0.22 | 0.19, 0.20, 0.21 |
+| p99 | 0.51, 0.54, 0.59 | 0.53, 0.57, 0.64 |
+| the node's cores | 4.3, 4.2, 4.2 | 2.3, 2.3, 2.3 |
+| 1 ms apart: p99 | 2.4, 2.5, 2.9 | 2.0, 1.6, 1.9 |
+| the node's cores; its callers' | 4.2, 4.3, 4.3; 4.6, 4.7, 4.7 | 2.5, 2.3, 3.0; 2.0, 1.8, 2.2 |
+| Dovecot's deliveries a second: on disk | 1,088, 1,034, 1,048 | 1,169, 1,192, 1,199 |
+| on tmpfs | 1,900, 1,899, 1,893 | 1,775, 1,857, 1,907 |
+| 1 ms apart | 884, 844, 858 | 943, 915, 926 |
+| on ext4 | 2,265, 1,595, 1,644 | 1,581, 1,584, 1,466 |
+
+**What is clear:** with one node loaded, the node needs two cores fewer on tmpfs and its callers far fewer on disk. The tail at 1 ms is shorter, and Dovecot gains an eighth on disk.
+**What is not:** the p99 on disk moved by less than it varies. On tmpfs, with one node loaded, it is 4 to 9% worse, which is the price of two threads. With every node loaded, a node still uses about four cores.
+
+One earlier pair, with a build from an hour before and a quieter host for that build, was better. With one node loaded, the p99 on tmpfs went from 0.56 to 0.50 and the median on disk from 0.87 to 0.63.
+With every node loaded, the p99s went from 8.3 to 5.0 on disk, from 0.87 to 0.81 on tmpfs, at 3.2 cores, and from 4.9 to 2.5 at 1 ms. We did not find out whether the host or the later commits explain the difference.
+
+We did not measure ext4 with a journal, a guest, the bare mount, a large store, or the first version, 2b13ec6.
