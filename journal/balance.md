@@ -49,3 +49,9 @@ These are from `tests/placement.rs`, with eight volumes for each node, whose siz
 | 1,200 | 640 to 9,160; 2,380 to 6,020 | 11 to 89%; 28 to 52% | 8,689 of 28,800 |
 
 Neither moves anything from one group to another, which probably explains what remains at 1,200 nodes.
+
+## Load only on request
+
+At first `rebalance` always weighed load. In one of two runs of the suite, a second `rebalance` under load then did not say that the volumes were even, so a script that repeats it until it does might never end.
+We did not trace that run. A volume that has just moved has only a short record of calls at its new primary, which would explain it. Load now counts only with `--by-load`.
+Making it the default needs a measure that follows a volume when it moves.

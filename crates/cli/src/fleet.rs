@@ -92,6 +92,11 @@ struct Subject {
 
 #[derive(Args)]
 pub struct Rebalance {
+    // This evens out the nodes' calls too. It is off because a volume that has just moved has no steady load yet, so a
+    // second run would move more. Give it once, on a fleet that has been at rest (`journal/balance.md`).
+    /// Also swap busy volumes for quiet ones, by their recent calls
+    #[arg(long)]
+    by_load: bool,
     /// The mount of any node that is up [default: this server's mount]
     mount: Option<PathBuf>,
     /// Show what would be moved, and change nothing
@@ -358,7 +363,10 @@ impl Rebalance {
             // A straggler would only hand its volumes over again.
             member.is_cordoned |= matches!(survey.of(member.node), Some(Ok(it)) if it.straggler);
         }
-        let (fleet, weights) = (Fleet::new(&members), weights(&survey));
+        let (fleet, mut weights) = (Fleet::new(&members), weights(&survey));
+        if !self.by_load {
+            weights.calls.clear();
+        }
         let targets = emberfs_placement::rebalance(&fleet, &volumes, &weights);
         imbalance(&fleet).inspect(|it| eprintln!("emberfs: {it}"));
         if targets.is_empty() {

@@ -11,7 +11,11 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 
-const KILLED: [&str; 2] = ["killed with signal 9", "emberfs: killed in place of getting EIO"];
+const KILLED: [&str; 3] = [
+    "killed with signal 9",
+    "emberfs: killed in place of getting EIO",
+    "emberfs: killed, since a call that was deferred may be lost",
+];
 const THROTTLED: &str = "command startup failed, throttling";
 const ORPHAN: &str = " already exists, rebuilding index";
 /// The map lacks its closing record, or the delivery's file has its name and is not in the map.
