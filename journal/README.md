@@ -189,6 +189,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [The tenth check of the promises](checks/promise-check-10.md)
 - [The eleventh check of the promises](checks/promise-check-11.md)
 - [The twelfth check of the promises](checks/promise-check-12.md)
+- [The thirteenth check of the promises, which only read code](checks/promise-check-13.md)
 - [Failed changes, the end of a watch, and the library's own close](checks/failed-changes-and-ended-watches.md)
 - [An attack on backups, the trash, and the upgrade from release 0.3](checks/backups-trash-and-upgrade.md)
 - [An attack on fsync, locks, the mount and descriptors](checks/calls-after-release-0.3.md)
