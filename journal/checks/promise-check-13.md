@@ -23,3 +23,13 @@ The reviewer wrote none of the code, and read it at 197ef40a.
 - `thin`, `thin-sites`, `deferring` and `families` on the release programs, and `crowds`, which has never passed.
 - `q-upgrade` from release 0.5, which no check has run.
 - On real programs: RS1; `undelete` of hard-linked mail while it is killed, or its primary is cut off; and children that are started in the same tick as a holder's error or unlock, across a restart of the daemon.
+
+## What was run afterwards
+
+The maintainer then ran two of the prepared audits and one reproducer, on the release build of e9710a76. Each audit had ten cores, beside other tests.
+
+| run | calls | verdict |
+| --- | --- | --- |
+| `q-upgrade`, from release 0.5 | 1.83 million | Passed. The longest wait was 3.51 s. |
+| `crowds` | 476,000 | **Failed.** One listing took 5.14 s. The rule `crowd` broke five times on node 1, with about 3,650 files open and none wrong. No rule on losses or stale reads broke. Neither breach has been traced. |
+| `--removed-since` of a file that was removed and made again | | **Confirmed** (RS1): it restores no removed file, gives no warning, and exits with 0. The same restore of its directory finds it. |
