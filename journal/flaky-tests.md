@@ -125,3 +125,13 @@ No test's assertions or limits were changed for these.
 - **PR6** gave 28 of its 30 bystanders `EIO` once, with 28 tests at once on a virtual machine that was short of its host's processors. It now reserves six cores, and has passed twice since.
 - **NL2e** failed once at a1c732d2: the worker's read succeeded. [A window between two shards](bugs/tl3m-families-across-daemons.md) could cause that, and has been closed.
 - **BC2** failed once there, and once on crowded cores: 10 of 95 deliveries, and 3 of 99, failed as the node stopped. Both came after the gate got its holder. It has not been traced.
+
+## Faults that miss their moment
+
+Case DF2b failed a full run with nothing wrong in the product. It demands that more than 18 processes get a name which is then lost, and 18 did. After the cut the primary defers names only until it notices,
+so the count depends on how quickly 111 traced processes run: we saw 19, 21, 24, 24 and 24. Starting the one process that was not yet running last did not help: 20, 21 and 21.
+Those whose next step is a link or a rename now get a head start of up to 0.3 s, which gave 24, 24, 24 and 25 on a busy machine.
+
+A lower threshold would have been weaker, and so would a second try after any failure to set up, since such a failure can be the product's. So a script can now say that its fault *missed*. It says so only after it has judged what happened,
+and the case then runs again, five times at most. A wrong answer in any run fails the case, and so do five misses. DF2 and LI5 used to report a miss ahead of a wrong answer, and now report the wrong answer.
+SE1, BK1, MA5, NL1, RT6 and SH2 have races of the same kind, and say so in the same way. No threshold has changed.

@@ -50,7 +50,8 @@ def case():
         while restore.poll() is None and not (os.path.isdir(restored) and len(os.listdir(restored)) > 200):
             pass
         restore.kill()
-        rig.need(restore.wait() < 0, "the restore ended too soon")
+        rig.need(restore.wait() <= 0, "the restore failed")
+        rig.need_hit(restore.returncode < 0, "the restore ended too soon")
         read = users.run(READER, 1002, D=restored)
     else:
         reader = users.start("print()\n" + READER, 1002, D=restored)

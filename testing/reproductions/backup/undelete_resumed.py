@@ -39,7 +39,8 @@ def case():
         while first.poll() is None and not any(os.path.exists(f"{it}/{COUNT // 2}") for it in (archive, inbox)):
             pass
         first.kill()
-        rig.need(first.wait() == -9, "the first command ended too soon")
+        rig.need(first.wait() in (0, -9), "the first command failed")
+        rig.need_hit(first.returncode == -9, "the first command ended too soon")
     code, _ = run(f"emberfs undelete {home} --since 1h", show=True)
     return back() == 2 * COUNT, f"{back()} of {2 * COUNT} names are back, and undelete exited with {code}"
 

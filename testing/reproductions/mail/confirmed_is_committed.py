@@ -22,7 +22,8 @@ from pathlib import Path
 import rig
 
 IS_NEW = rig.VARIANT == "2.4"
-STEPS, STOP_AT, IS_CUT = range(3)
+STEPS, STOP_AT, IS_CUT, IS_NAME = range(4)
+PAGE_BYTES = IS_NAME + 256
 # Where each layout has its homes, its format, and what it keeps in the other volume.
 LAYOUTS = {
     "maildir": ("lossy", "maildir", ""),
@@ -182,8 +183,8 @@ class Job:
         if "filtered" in name:
             self.prepare("managesieve", COMMANDS["SETACTIVE"].lines)
         with open(f"{rig.WORK}/jobs/{self.user}.page", "w+b") as file:
-            file.truncate(3), os.chmod(file.name, 0o666)
-            self.page = mmap.mmap(file.fileno(), 3)
+            file.truncate(PAGE_BYTES), os.chmod(file.name, 0o666)
+            self.page = mmap.mmap(file.fileno(), PAGE_BYTES)
         preload = f"LD_PRELOAD={rig.WORK}/stop_at.so:{rig.LIBRARY['LD_PRELOAD']}"
         self.launcher = ["strace", "-fy", "--seccomp-bpf", "-e", f"trace=!{UNTRACED}", "-o", f"jobs/{self.user}.trace"]
         self.launcher += ["env", preload, f"STOP_AT={file.name}"]
@@ -263,9 +264,14 @@ def case() -> tuple[bool, str]:
         rig.until("every step", lambda: all(job.page[STEPS] == job.step for job in jobs), 20)
         if not rig.CONTROL:
             cluster.fault("cut 4"), cluster.fault("cut 5")
-        for job in jobs:
-            job.page[IS_CUT] = 1 + rig.CONTROL
-            job.step or job.begin()
+        # The primary soon notices the cut, and defers no more. So those whose next step is a name get a head start.
+        is_name = {job.name: job.page[IS_NAME:] for job in rehearsals}
+        first = [job for job in jobs if job.session and is_name[job.name][job.step]]
+        for wave in first, [job for job in jobs if job not in first]:
+            for job in wave:
+                job.page[IS_CUT] = 1 + rig.CONTROL
+                job.step or job.begin()
+            rig.eventually(lambda: all(job.page[STEPS] > job.step for job in first), 0.3)
         confirmed = sum([job.finish() for job in jobs])
         if not rig.CONTROL:
             cluster.fault("kill 1"), cluster.fault("heal 4"), cluster.fault("heal 5")
@@ -273,7 +279,8 @@ def case() -> tuple[bool, str]:
             rig.until("a takeover", lambda volume=volume: rig.serves(f"{cluster.mount(2)}/{volume}"))
         wrong = [fault for faults in pool.map(Job.faults, jobs) for fault in faults]
     debtors = sum(job.calls_in_debt() is not None for job in jobs)
-    rig.need(confirmed == len(jobs) if rig.CONTROL else debtors > len(COMMANDS), f"{confirmed=}, {debtors=}")
+    rig.need(confirmed == len(jobs) or not rig.CONTROL, f"{confirmed=}")
+    rig.need_hit(bool(wrong) or rig.CONTROL or debtors > len(COMMANDS), f"only {debtors} processes lost a name")
     return not wrong, f"of {len(jobs)} commands, {confirmed} were confirmed, {debtors} lost a name; wrong: {wrong}"
 
 

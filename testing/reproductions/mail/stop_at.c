@@ -8,7 +8,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-static volatile struct { unsigned char steps, stop_at, is_cut; } *page;  // In a control, is_cut becomes 2.
+static volatile struct { unsigned char steps, stop_at, is_cut, is_name[256]; } *page;  // In a control, is_cut becomes 2.
 
 __attribute__((constructor)) static void map(void) {
     int fd = open(getenv("STOP_AT"), O_RDWR);
@@ -19,6 +19,7 @@ __attribute__((constructor)) static void map(void) {
 static int step(int result, const char *name) {
     // A mark for strace: the program has been given a name that will never be committed.
     if (result == 0 && page->is_cut == 1 && strstr(name, "/lossy/")) getsid(0);
+    if (result == 0) page->is_name[page->steps] = strstr(name, "/lossy/") != 0;
     if (result == 0 && ++page->steps == page->stop_at)
         while (!page->is_cut) usleep(5000);
     return result;

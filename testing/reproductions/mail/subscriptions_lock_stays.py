@@ -42,7 +42,7 @@ def case():
             break
         site[1].signal("dovecot/imap$", signal.SIGCONT)
     else:
-        rig.need(False, "the moment did not come")
+        rig.need_hit(False, "the moment did not come")
     site[1].power_off()
     began = time.monotonic()
     try:

@@ -37,6 +37,10 @@ class SetupFailed(Exception):
     pass
 
 
+class Missed(SetupFailed):
+    """The product did nothing wrong, but the case lost a race, so that its fault came too early or too late."""
+
+
 def main(case, tools=""):
     """Runs case(), which returns whether the product is right, and the figure that says so."""
     if not os.environ.get("IN_RIG"):
@@ -49,7 +53,7 @@ def main(case, tools=""):
         traceback.print_exc()
         for log in glob.glob(f"{WORK}/*.log") + glob.glob(f"{WORK}/dev/node/*/log"):
             print(f"--- {log}", *Path(log).read_text(errors="replace").splitlines()[-6:], sep="\n")
-        code, figure = 2, "no set-up: " + " ".join(str(error).split())[:300]
+        code, figure = 12 if isinstance(error, Missed) else 2, "no set-up: " + " ".join(str(error).split())[:300]
     print(figure, flush=True)
     os._exit(code)
 
@@ -72,7 +76,7 @@ def enter_namespaces(tools):
         code = 2
     if is_new and os.path.isdir(WORK):
         os.rmdir(WORK)
-    return {10: 0, 11: 1}.get(code, 2)  # So a crash of Python or of unshare is never taken for a verdict.
+    return {10: 0, 11: 1, 12: 3}.get(code, 2)  # So a crash of Python or of unshare is never taken for a verdict.
 
 
 def furnish():
@@ -93,6 +97,12 @@ def furnish():
 def need(holds, otherwise):
     if not holds:
         raise SetupFailed(otherwise)
+
+
+def need_hit(holds: bool, otherwise: str) -> None:
+    """Demands that the fault has met its moment. Judge whatever has happened first, since a miss is run again."""
+    if not holds:
+        raise Missed(otherwise)
 
 
 def run(line, limit=60, show=False, env=None):
