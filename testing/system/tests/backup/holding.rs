@@ -81,3 +81,30 @@ fn neither_another_repository_nor_a_node_without_the_settings_gets_past_a_hold()
     repo.ok(&[&"restore", &"/ada", &"--into", &repo.path("into"), &"--removed-since=1h ago"]);
     assert_eq!(shell(&repo.path("into"), "cat EMBERFS-REMOVED-*/*/1"), "mail\n");
 }
+
+#[test]
+fn a_restore_finds_what_was_removed_at_its_very_path_or_from_a_directory_that_was_renamed() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let top = cluster.mount(1);
+    let names = "replaced/1 deleted/sub/1 old/1 other/1 file became-dir";
+    shell(&top, "mkdir -p replaced deleted/sub old other");
+    repo.run(&top);
+    shell(&top, &format!("for name in {names}; do echo $name >$name; done; rm {names}"));
+    shell(&top, "echo again >file; mkdir became-dir new; mv -T new replaced");
+    // As Dovecot deletes a folder.
+    shell(&top, "mv deleted trashed; rm -r trashed; mkdir deleted");
+    repo.run(&top);
+    shell(&top, "mv old renamed");
+    repo.run(&top);
+    for (path, found) in [
+        ("file", "file:file"),
+        ("became-dir", "became-dir:became-dir"),
+        ("replaced", "1:replaced/1"),
+        ("deleted", "sub/1:deleted/sub/1"),
+        ("renamed", "1:old/1"),
+    ] {
+        let (into, path) = (repo.path(path), format!("/{path}"));
+        repo.ok(&[&"restore", &path, &"--into", &into, &"--removed-since=1h ago"]);
+        assert_eq!(shell(&into, "cd EMBERFS-REMOVED-*/*; grep -r ."), format!("{found}\n"));
+    }
+}

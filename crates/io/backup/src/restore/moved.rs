@@ -24,6 +24,7 @@ use rustix::fs::Access;
 use rustix::process::geteuid;
 
 use super::plan::{attributes, top};
+use super::removals::{Log, Parents};
 use super::target::Target;
 use super::temporary::Temporaries;
 use super::tree::{self, Listing, Tree};
@@ -431,17 +432,31 @@ impl Search<'_> {
         let saved = || backups.iter().filter_map(|it| Some((it, it.addenda.trash.as_ref()?)));
         let cutoff = cutoff(saved().filter_map(|(_, trash)| trash.mark).collect());
         let inside = super::join(Path::new(""), self.inside);
+        let (earlier_ids, mut restored_tree, mut is_whole) = (self.earlier_ids()?, None, true);
         for (backup, trash) in saved().filter(|(_, trash)| !trash.span.is_empty()) {
             let (target, progress) = (self.target, self.progress);
             let into = &self.directory.join(backup.id.to_string());
             let restored = self.plan.repository.index(backup).and_then(|index| {
-                let mut found = removals::find(&index, trash, &inside, |it| cutoff.precedes(it))?;
-                let erased = self.plan.repository.erased_from(backup)?;
-                let above = Path::new(&backup.origin.path).join(&inside);
-                found.retain(|(path, it)| {
-                    !is_left_by_restore(it)
-                        && !erased.covers_removal(above.join(path).as_os_str().as_bytes(), it.time)
+                let is_wanted = |it: &_| cutoff.precedes(it) && !is_left_by_restore(it);
+                let log = Log::read(&index, trash, is_wanted)?;
+                // A directory may have been renamed into the path since, or out of it just before.
+                let mut before = Parents::default();
+                if !log.is_empty() && !self.inside.is_empty() {
+                    if restored_tree.is_none() {
+                        restored_tree = self.directories_in(self.backup.id)?;
+                    }
+                    let earlier = earlier_ids.iter().find(|&&id| id < backup.id);
+                    let found = earlier.map(|&id| self.directories_in(id)).transpose()?;
+                    is_whole &= restored_tree.is_some() && !matches!(found, Some(None));
+                    before = found.flatten().unwrap_or_default();
+                }
+                let others: Vec<_> = restored_tree.iter().chain([&before]).collect();
+                let (erased, top) =
+                    (self.plan.repository.erased_from(backup)?, Path::new(&backup.origin.path));
+                let (mut found, has_every_way) = log.select(&inside, &others, |path, it| {
+                    erased.covers_removal(top.join(path).as_os_str().as_bytes(), it.time)
                 });
+                is_whole &= has_every_way;
                 // Otherwise a file that the backup lacks may have been damaged, and not erased.
                 if backup.unreadable_bytes == 0 {
                     found = removals::without_erased(&index, found)?;
@@ -465,7 +480,18 @@ impl Search<'_> {
                 unbroken = Some(earlier);
             }
         }
-        Ok(unbroken.is_some_and(|trash| cutoff.follows(trash.since)))
+        Ok(is_whole && unbroken.is_some_and(|trash| cutoff.follows(trash.since)))
+    }
+
+    /// The directories that one of the volume's backups has around the searched part, unless it is damaged.
+    fn directories_in(&self, id: BackupId) -> Result<Option<Parents>> {
+        let volume = self.plan.repository.volume(self.backup.origin.path.as_bytes());
+        unless_unreachable(volume.manifest(id).and_then(|Manifest { summary, runs, .. }| {
+            if !summary.origin.is_like(&self.backup.origin) {
+                return Ok(Parents::default());
+            }
+            Parents::around(&Index::for_lookups(volume.clone(), runs), self.inside)
+        }))
     }
 
     /// Restores what each backup has and the next lacks, back to the last one before `since`. Returns

@@ -12,7 +12,7 @@ use super::files::Files;
 use super::plan::attributes;
 use super::target::Target;
 use super::tree::DEPTH_MAX;
-use crate::index::{Index, Part, Value};
+use crate::index::{Cursor, Index, Key, Part, Value};
 use crate::manifest::{Manifest, SavedTrash, Summary};
 use crate::repository::VolumeStore;
 use crate::{Progress, Result, parallel};
@@ -20,33 +20,116 @@ use crate::{Progress, Result, parallel};
 /// How much of a name is kept if it needs a suffix.
 const STEM_MAX: usize = Name::MAX - 24;
 
-/// The wanted removals that were below `inside`, each with its path from there.
-pub fn find(
-    index: &Index<'_>,
-    trash: &SavedTrash,
-    inside: &Path,
-    is_wanted: impl Fn(&Removal) -> bool,
-) -> Result<Vec<(PathBuf, Removal)>> {
-    let log = download_all(index, open_inode(index, trash.log)?.1)?;
-    let removals = Removal::decode_all(trash.span.start, &log);
-    if !removals.iter().any(&is_wanted) {
-        return Ok(Vec::new());
-    }
-    let removed = removals.iter().filter(|it| it.kind == Kind::Directory);
-    let mut parents: BTreeMap<_, _> =
-        removed.map(|it| (it.inode, (it.dir, it.name.clone()))).collect();
-    let all = Index::for_scans(index.volume().clone(), index.runs().to_vec());
-    let mut rows = all.scan(all.runs().len());
-    while let Some((key, value)) = rows.next()? {
-        if let (Part::Entry(name), Value::Entry { inode, is_directory: true }) = (key.part, value) {
-            parents.insert(inode, (key.inode, name.into()));
+/// Some directories, each with its parent and its name there.
+#[derive(Default)]
+pub struct Parents(BTreeMap<InodeId, (InodeId, Name)>);
+
+impl Parents {
+    /// A backup's directories at and below a path, and those on the way to it.
+    pub fn around(index: &Index<'_>, inside: &[Name]) -> Result<Self> {
+        let (mut all, mut at) = (BTreeMap::new(), InodeId::ROOT);
+        for name in inside {
+            let entry = index.get(&Key::entry(at, name.clone()))?;
+            let Some(Value::Entry { inode, is_directory: true }) = entry else {
+                return Ok(Self(all));
+            };
+            all.insert(inode, (at, name.clone()));
+            at = inode;
         }
+        let mut level = vec![at];
+        while !level.is_empty() {
+            let found = parallel::map(level, |dir| Self::in_rows(index.inode(dir)))?;
+            let found = found.into_iter().flat_map(|it| it.0);
+            level = found
+                .filter_map(|(dir, it)| all.insert(dir, it).is_none().then_some(dir))
+                .collect();
+        }
+        Ok(Self(all))
     }
-    let place = |removal: Removal| {
-        let path = path_of(&removal, &parents).strip_prefix(inside).ok()?.to_owned();
-        (path != Path::new("")).then_some((path, removal))
-    };
-    Ok(removals.into_iter().filter(is_wanted).filter_map(place).collect())
+
+    fn in_rows(mut rows: Cursor<'_>) -> Result<Self> {
+        let mut all = BTreeMap::new();
+        while let Some((key, value)) = rows.next()? {
+            if let (Part::Entry(name), Value::Entry { inode, is_directory: true }) =
+                (key.part, value)
+            {
+                all.insert(inode, (key.inode, name.into()));
+            }
+        }
+        Ok(Self(all))
+    }
+}
+
+/// The removals of one backup, and where its directories were.
+pub struct Log {
+    removals: Vec<Removal>,
+    parents: Parents,
+}
+
+impl Log {
+    pub fn read(
+        index: &Index<'_>,
+        trash: &SavedTrash,
+        is_wanted: impl Fn(&Removal) -> bool,
+    ) -> Result<Self> {
+        let log = download_all(index, open_inode(index, trash.log)?.1)?;
+        let (mut removals, mut parents) =
+            (Removal::decode_all(trash.span.start, &log), Parents::default());
+        if removals.iter().any(&is_wanted) {
+            let all = Index::for_scans(index.volume().clone(), index.runs().to_vec());
+            parents = Parents::in_rows(all.scan(all.runs().len()))?;
+            let removed = removals.iter().filter(|it| it.kind == Kind::Directory);
+            parents.0.extend(removed.map(|it| (it.inode, (it.dir, it.name.clone()))));
+        }
+        removals.retain(is_wanted);
+        Ok(Self { removals, parents })
+    }
+
+    pub const fn is_empty(&self) -> bool {
+        self.removals.is_empty()
+    }
+
+    /// A removal's path in its volume. If the way is too long or is lost, it starts at a directory's number,
+    /// and comes with `false`. Nothing records the rename of a directory, so the path may have been another
+    /// one at the time. The directories in `other` count as being where that has them.
+    fn path_of(&self, removal: &Removal, other: &Parents) -> (PathBuf, bool) {
+        let (mut names, mut at) = (vec![removal.name.clone()], removal.dir);
+        let parent_of = |dir| other.0.get(&dir).or_else(|| self.parents.0.get(&dir));
+        while let Some((parent, name)) = parent_of(at).filter(|_| names.len() < DEPTH_MAX) {
+            names.push(name.clone());
+            at = *parent;
+        }
+        names.reverse();
+        let start = if at == InodeId::ROOT { String::new() } else { format!("directory-{at}") };
+        (super::join(Path::new(&start), &names), at == InodeId::ROOT)
+    }
+
+    /// The removals at or below `inside`, by this backup's directories or by one of `others`, each with the path
+    /// that it gets from there. Also returns false if a removal's way is lost, so that it may be one of them.
+    pub fn select(
+        &self,
+        inside: &Path,
+        others: &[&Parents],
+        is_erased: impl Fn(&Path, &Removal) -> bool,
+    ) -> (Vec<(PathBuf, Removal)>, bool) {
+        let (mut found, mut is_whole, own) = (Vec::new(), true, Parents::default());
+        for removal in &self.removals {
+            let views = [&own].into_iter().chain(others.iter().copied());
+            let (paths, are_known): (Vec<_>, Vec<_>) =
+                views.map(|it| self.path_of(removal, it)).unzip();
+            let Some(path) = paths.iter().find(|it| it.starts_with(inside)) else {
+                is_whole &= are_known.contains(&true);
+                continue;
+            };
+            if !is_erased(&paths[0], removal) && !is_erased(path, removal) {
+                // As in any restore, a path that is no directory keeps its name.
+                let is_file = path == inside && removal.kind != Kind::Directory;
+                let depth = inside.iter().count() - usize::from(is_file);
+                found.push((path.iter().skip(depth).collect(), removal.clone()));
+            }
+        }
+        (found, is_whole)
+    }
 }
 
 /// Whether a backup holds a removal at or below `path`, which starts at the top of the file system.
@@ -72,8 +155,8 @@ fn all_of(index: &Index<'_>, backup: &Summary) -> Result<Vec<(PathBuf, Removal)>
     let Some(trash) = backup.addenda.trash.as_ref().filter(|it| !it.span.is_empty()) else {
         return Ok(Vec::new());
     };
-    let (found, top) =
-        (find(index, trash, Path::new(""), |_| true)?, Path::new(&backup.origin.path));
+    let (found, _) = Log::read(index, trash, |_| true)?.select(Path::new(""), &[], |_, _| false);
+    let top = Path::new(&backup.origin.path);
     Ok(found.into_iter().map(|(path, removal)| (top.join(path), removal)).collect())
 }
 
@@ -85,18 +168,6 @@ pub fn without_erased(
 ) -> Result<Vec<(PathBuf, Removal)>> {
     let held = parallel::map(found, |it| Ok(attributes(index, it.1.inode)?.map(|_| it)))?;
     Ok(held.into_iter().flatten().collect())
-}
-
-/// A removal's path in its volume. If the way is too long or is lost, it starts at a directory's number.
-fn path_of(removal: &Removal, parents: &BTreeMap<InodeId, (InodeId, Name)>) -> PathBuf {
-    let (mut names, mut at) = (vec![removal.name.clone()], removal.dir);
-    while let Some((parent, name)) = parents.get(&at).filter(|_| names.len() < DEPTH_MAX) {
-        names.push(name.clone());
-        at = *parent;
-    }
-    names.reverse();
-    let start = if at == InodeId::ROOT { String::new() } else { format!("directory-{at}") };
-    super::join(Path::new(&start), &names)
 }
 
 /// A path that was removed more than once gets the later file, and the others a suffix.
