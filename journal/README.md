@@ -715,6 +715,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [TL3m, TL3j, TL3k and NL2g. Members that a node forgot](bugs/tl3m-families-across-daemons.md)
 - [`--removed-since` was read in the server's zone](bugs/removed-since-in-the-servers-zone.md)
 - [RS1. `--removed-since` silently left out some removed files](bugs/rs1-removed-since-omits-files.md)
+- [An `undelete` that was given again passed over a hard link](bugs/resumed-undelete-skips-a-link.md)
 - [E10c again. A lock handed an uncommitted write on to its next holder](bugs/e10c-unlock-waits.md)
 - [YC1. A node that started with a revoked certificate never takes its tenure](bugs/yc1-revoked-at-its-start.md)
 - [ZF3. A second undelete doubles a message that was delivered by link](bugs/zf3-undelete-doubles-a-linked-message.md)

@@ -6,6 +6,7 @@ mod filling;
 mod listing;
 mod long_paths;
 mod report;
+mod returned;
 mod wanted;
 
 use std::collections::BTreeMap;
@@ -108,7 +109,7 @@ fn undelete_in(
     };
     let mut removals = read_log(cluster, volume, &trash)?;
     removals.retain(|removal| emberfs_backup::date(removal.time) >= arguments.since);
-    let wanted = Wanted::new(paths, volume)?;
+    let wanted = Wanted::new(paths, volume, &removals)?;
     Undelete::new(cluster, volume, &wanted, removals, arguments.dry_run, report)
         .run(cluster.path(&top))?;
     let complete_since = emberfs_backup::date(trash.complete_since);

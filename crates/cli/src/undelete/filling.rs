@@ -22,6 +22,7 @@ use super::filed::{InFolders, folder_of};
 use super::listing::{id_of, list};
 use super::long_paths::{is_too_long, reach, symlink_metadata};
 use super::report::Report;
+use super::returned::Returned;
 use super::wanted::Wanted;
 use crate::cluster::Cluster;
 use crate::show::safe;
@@ -63,7 +64,7 @@ impl Directory {
     /// The files that have been renamed since an earlier command put them back into this removed directory.
     /// Such a directory is wanted whole, so a name elsewhere does not count, and nor does one that `removals`
     /// has. But a Maildir's message moves from `tmp` to `new`, and then to `cur`.
-    fn renamed(&self, removals: &[Removal]) -> Result<BTreeSet<InodeId>> {
+    fn renamed(&self, removals: &[Removal], returned: &Returned) -> Result<BTreeSet<InodeId>> {
         let logged: BTreeSet<_> =
             removals.iter().map(|it| (it.inode, it.name.as_bytes())).collect();
         let mut found = self.list(|_| true)?;
@@ -71,7 +72,12 @@ impl Directory {
             !logged.contains(&(id.inode, path.file_name().unwrap_or_default().as_bytes()))
         });
         for later in MAILDIR_STAGES.iter().skip_while(|it| !self.path.ends_with(it)).skip(1) {
-            found.extend(list(&self.path.with_file_name(later), |_| true)?);
+            let mut names = list(&self.path.with_file_name(later), |_| true)?;
+            // No user misses a name in `tmp`.
+            names.retain(|(path, id, _)| {
+                self.path.ends_with(MAILDIR_STAGES[0]) || !returned.has(path, id.inode)
+            });
+            found.extend(names);
         }
         let ids = found.into_iter().map(|(_, id, _)| id);
         Ok(ids
@@ -170,7 +176,7 @@ impl<'a> Undelete<'a> {
         let mut removals: Vec<_> =
             numbers.filter_map(|it| self.removals.remove(&it)).flatten().collect();
         removals.sort_by_key(|removal| std::cmp::Reverse(removal.span.start));
-        let renamed = was_removed.then(|| dir.renamed(&removals)).transpose()?;
+        let renamed = was_removed.then(|| dir.renamed(&removals, &wanted.returned)).transpose()?;
         let (set_aside, folder) = (self.set_aside(&dir, &removals)?, folder_of(&dir.path));
         let mut names = Vec::new();
         for removal in removals {

@@ -11,6 +11,7 @@ use emberfs_types::{FileId, InodeId, VolumeId};
 
 use super::filed::is_for_deliveries;
 use super::long_paths::{is_too_long, reach, symlink_metadata};
+use super::returned::Returned;
 use crate::show::safe;
 
 pub fn id_of(path: &Path) -> Result<FileId> {
@@ -38,14 +39,18 @@ pub fn list(dir: &Path, is_wanted: impl Fn(&Path) -> bool) -> Result<Vec<(PathBu
     entries.map(|entry| describe(entry?)).collect()
 }
 
-/// The files of a volume that have a name below `path`, other than in a Maildir's `tmp`.
-pub fn files_below(path: &Path, volume: VolumeId) -> Result<BTreeSet<InodeId>> {
+/// The files of a volume that have a name below `path`, other than in a Maildir's `tmp`, or one that has `returned`.
+pub fn files_below(
+    path: &Path,
+    volume: VolumeId,
+    returned: &Returned,
+) -> Result<BTreeSet<InodeId>> {
     let (mut files, mut waiting) = (BTreeSet::new(), vec![path.to_owned()]);
     while let Some(dir) = waiting.pop() {
         let is_seen = !is_for_deliveries(&dir);
         for (path, id, is_directory) in list(&dir, |_| true)? {
             if id.volume == volume {
-                files.extend(is_seen.then_some(id.inode));
+                files.extend((is_seen && !returned.has(&path, id.inode)).then_some(id.inode));
                 waiting.extend((is_directory && !is_too_long(&path)).then_some(path));
             } else {
                 eprintln!(

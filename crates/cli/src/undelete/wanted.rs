@@ -4,28 +4,34 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use emberfs_types::{InodeId, VolumeId};
+use emberfs_types::{InodeId, Removal, VolumeId};
 
 use super::listing::files_below;
+use super::returned::Returned;
 
-/// Each has the files that have a name below it. A program may rename by a link and a removal, so those are not
-/// missed. But users share messages by hard links, so a name below another of the paths does not count.
-pub struct Wanted(BTreeMap<PathBuf, BTreeSet<InodeId>>);
+pub struct Wanted {
+    /// Each has the files that have a name below it. A program may rename by a link and a removal, so those are not
+    /// missed. But users share messages by hard links, so a name below another of the paths does not count.
+    paths: BTreeMap<PathBuf, BTreeSet<InodeId>>,
+    pub returned: Returned,
+}
 
 impl Wanted {
-    pub fn new(paths: &[PathBuf], volume: VolumeId) -> Result<Self> {
-        let present = |path: &PathBuf| Ok((path.clone(), files_below(path, volume)?));
-        paths.iter().map(present).collect::<Result<_>>().map(Self)
+    pub fn new(paths: &[PathBuf], volume: VolumeId, removals: &[Removal]) -> Result<Self> {
+        let returned = Returned::among(removals);
+        let present = |path: &PathBuf| Ok((path.clone(), files_below(path, volume, &returned)?));
+        let paths = paths.iter().map(present).collect::<Result<_>>()?;
+        Ok(Self { paths, returned })
     }
 
     /// Whether the operator has given this very path.
     pub fn names(&self, path: &Path) -> bool {
-        self.0.contains_key(path)
+        self.paths.contains_key(path)
     }
 
     /// The innermost of the paths that is at or above this one, with its files.
     pub fn around(&self, path: &Path) -> Option<(&PathBuf, &BTreeSet<InodeId>)> {
-        path.ancestors().find_map(|it| self.0.get_key_value(it))
+        path.ancestors().find_map(|it| self.paths.get_key_value(it))
     }
 
     pub fn covers(&self, path: &Path) -> bool {
@@ -35,6 +41,6 @@ impl Wanted {
     /// Whether a directory is wanted, or is on the way to what is.
     pub fn concerns(&self, dir: &Path) -> bool {
         self.covers(dir)
-            || self.0.range(dir.to_owned()..).next().is_some_and(|it| it.0.starts_with(dir))
+            || self.paths.range(dir.to_owned()..).next().is_some_and(|it| it.0.starts_with(dir))
     }
 }

@@ -18,7 +18,23 @@ fn a_second_undelete_completes_the_other_folders_and_doubles_no_message() {
     json_of(&mut undelete(&home.join("new")));
     shell(&home, "mkdir cur; mv new/1 cur/1:2,S");
     json_of(&mut undelete(&home));
-    assert_eq!(shell(&home, "find . -type f | LC_ALL=C sort"), "./.Old/cur/1\n./cur/1:2,S\n");
+    let files = "find . -type f | LC_ALL=C sort";
+    assert_eq!(shell(&home, files), "./.Old/cur/1\n./cur/1:2,S\n");
+
+    // Each first command stands for one that was interrupted after it had filled `cur`.
+    let removals = ["rm -r $PWD", "rm */? .Old/cur/*", "rm -r cur new/* .Old/cur/*"];
+    for (user, removal) in ["bob", "cy", "di"].into_iter().zip(removals) {
+        let home = mount.join(user);
+        shell(&mount, &format!("mkdir -p {user}/new {user}/cur {user}/.Old/cur"));
+        shell(&home, &format!("echo 1 >cur/1; ln cur/1 new/2; ln cur/1 .Old/cur/3; {removal}"));
+        json_of(&mut undelete(&home.join("cur")));
+        json_of(&mut undelete(&home));
+        assert_eq!(shell(&home, files), "./.Old/cur/3\n./cur/1\n./new/2\n", "{removal}");
+        // A name that is removed while the file has others is not missed.
+        shell(&home, "mv new/2 cur/2; rm cur/2 .Old/cur/3; ln cur/1 cur/4; rm cur/4");
+        json_of(&mut undelete(&home.join("cur")));
+        assert_eq!(shell(&home, files), "./cur/1\n", "{removal}");
+    }
 }
 
 #[test]
