@@ -134,4 +134,5 @@ Those whose next step is a link or a rename now get a head start of up to 0.3 s,
 
 A lower threshold would have been weaker, and so would a second try after any failure to set up, since such a failure can be the product's. So a script can now say that its fault *missed*. It says so only after it has judged what happened,
 and the case then runs again, five times at most. A wrong answer in any run fails the case, and so do five misses. DF2 and LI5 used to report a miss ahead of a wrong answer, and now report the wrong answer.
-SE1, BK1, MA5, NL1, RT6 and SH2 have races of the same kind, and say so in the same way. No threshold has changed.
+SE1, BK1 and MA5 have races of the same kind, and say so in the same way. No threshold has changed.
+We also tried this in SH2, RT6 and NL1. A review found that a slow reload or an uncancelled rebuild is the product's failure, so those are as they were.

@@ -87,10 +87,10 @@ def case() -> tuple[bool, str]:
     rig.until("the volume", lambda: rig.serves(far))
     lost = [name for name in WRITERS if rig.contents(f"{far}/{name}/file") == b"old"]
     wrong = [name for name in WRITERS if (statuses[name] == 0) == (name in lost)]
+    wrong += [name for name, it in OTHERS.items() if statuses[name] != it[2]]
     # That job writes only as it exits, which in one variant is after the fault.
     is_hit = rig.CONTROL or set(WRITERS) - set(lost) <= {"buffered stream"}
     rig.need_hit(is_hit or bool(wrong), f"only these lost their changes: {lost}")
-    wrong += [name for name, it in OTHERS.items() if statuses[name] != it[2]]
     return not wrong, f"wrong: {wrong}; the statuses after {took:.1f} s: {statuses}"
 
 

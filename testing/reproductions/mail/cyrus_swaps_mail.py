@@ -23,7 +23,7 @@ def case():
         clients.append(site3.Imap(n, user))
     rig.need(rig.CONTROL or site[1].must("pgrep imapd") == site[2].must("pgrep imapd"), "the workers' pids differ")
     for rounds in itertools.count(1):
-        rig.need_hit(rounds < 30, "the two commands never began in one second")
+        rig.need(rounds < 30, "the two commands never began in one second")
         time.sleep(1.05 - time.time() % 1)
         began = int(time.time())
         for client in clients:

@@ -12,7 +12,7 @@ import os
 import subprocess
 import time
 
-from rig import CONTROL, VARIANT, Dev, Process, main, need, need_hit, run, until
+from rig import CONTROL, VARIANT, Dev, Process, main, need, run, until
 
 
 def case():
@@ -37,7 +37,7 @@ def case():
     time.sleep(1)
     began = time.monotonic()
     cluster.reload(4)
-    need_hit(time.monotonic() - began < 2.8, "the reload was too slow to keep any lock")
+    need(time.monotonic() - began < 2.8, "the reload was too slow to keep any lock")
     time.sleep(1)
     taken = rival.ask(f"fcntl.lockf(os.open('{far}/index', os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)") or "the lock"
     runs_twice = VARIANT != "lock-file" and run(f"flock -n {far}/job true")[0] == 0

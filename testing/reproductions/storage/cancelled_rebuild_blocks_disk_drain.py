@@ -33,7 +33,7 @@ def case():
     narrow(fleet, 4, 10), fleet.stop(3)
     rig.until("the rebuild", lambda: 4 in fleet.locate(1, "v")["replicas"] if rig.CONTROL else held())
     fleet.start(3), rig.until("a healthy cluster", fleet.is_well)
-    rig.need_hit((4 in fleet.locate(1, "v")["replicas"]) == rig.CONTROL, "the rebuild was too quick")
+    rig.need((4 in fleet.locate(1, "v")["replicas"]) == rig.CONTROL, "the rebuild was too quick")
     narrow(fleet, 4, 1000)
 
     if rig.VARIANT == "replace":
