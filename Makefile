@@ -17,9 +17,11 @@ export PATH := $(CURDIR)/.tools/bin:$(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/b
 PROGRAMS := --locked -p emberfs -p emberfs-lab -p emberfs-preload
 ALL := --locked --workspace
 LINTED := $(ALL) --target-dir target/lint --config profile.dev.opt-level=0
-# Profile-guided optimization. scripts/train writes the profile.
+# Profile-guided optimization. scripts/train writes the profile. LLVM's cost-benefit analysis would inline the whole
+# engine into the polling loop, and take a quarter of an hour over it (journal/guided-optimization.md).
 GUIDED := --config 'build.rustflags = ["-Cprofile-use=$(CURDIR)/packaging/emberfs.profdata", \
-	"-Cllvm-args=-disable-vp", "-Cllvm-args=-no-pgo-warn-mismatch"]'
+	"-Cllvm-args=-disable-vp", "-Cllvm-args=-no-pgo-warn-mismatch", \
+	"-Cllvm-args=-inline-enable-cost-benefit-analysis=false"]'
 
 OVERLAP = $(MAKE) --jobs --keep-going --output-sync
 # The release build is a long chain of single compilers, so whatever runs beside it yields.

@@ -42,4 +42,13 @@ stall, and would not risk it on the engine thread for this gain. mimalloc turns 
 
 We trained a new profile after the mirror and the commit lane, on a busy machine. With it, linking the `emberfs` program took about 14 minutes instead of 3, on one core, in LLVM's register coalescer.
 We guessed that the argument parser had become one huge function, since every process start counts as hot. But a profile without the 389 functions that have `clap` in their names had not linked after six minutes either.
-So the tree keeps the earlier profile, and functions that have changed since are optimized without one. The new one is in f04a59fc. The next step is to find the function, with `-Zllvm-time-trace`.
+That profile is in f04a59fc. LLVM's log of its code generator's passes did not name the function, since the stall begins earlier, in jump threading. A debugger did:
+it was `Worker::serve`, the engine threads' loop, which had grown to 73,437 basic blocks. With a profile, LLVM inlines a call of any size if the cycles saved outweigh it, and a polling loop's counts outweigh everything.
+
+| the same profile, on a busy machine | linking `emberfs` | the largest function of the engine |
+| --- | --- | --- |
+| LLVM's defaults | about 14 minutes | not measured |
+| no cost-benefit analysis | 3 min 40 s | 273 KB |
+| that, and a third of the usual limit for hot calls | 3 min 31 s | 238 KB |
+
+The second row is now in the `Makefile`. Marking the functions that the loop calls as never inlined would have to be kept up as the loop changes, so we did not try that.
