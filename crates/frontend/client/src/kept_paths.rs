@@ -4,6 +4,7 @@
 //! working directory stays relative until the process leaves that.
 
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::fs::{CWD, readlinkat_raw};
 use rustix::path::DecInt;
@@ -16,10 +17,20 @@ use crate::table::{KEPT_PATH_MAX, Lazy, LazyFile};
 
 type Path = ShortPath<KEPT_PATH_MAX>;
 
+static IS_OFF: AtomicBool = AtomicBool::new(false);
+
+/// Is for a program that renames files while it has hundreds open, and never looks for their paths in `/proc`.
+/// Each rename would otherwise look at every one.
+pub fn keep_no_paths() {
+    IS_OFF.store(true, Relaxed);
+}
+
 /// Keeps the path by which a file has been opened.
 #[inline(never)]
 pub fn opened(file: &Lazy, at: At) {
-    if at.1.starts_with(b"/") || at.0.as_raw_fd() == libc::AT_FDCWD {
+    if IS_OFF.load(Relaxed) {
+        file.keep_path(b"");
+    } else if at.1.starts_with(b"/") || at.0.as_raw_fd() == libc::AT_FDCWD {
         file.keep_path(at.1);
     } else if let Some(path) = absolute(at) {
         file.keep_path(path.as_bytes());
@@ -53,7 +64,8 @@ pub fn renamed(from: At, to: At) {
 
 /// The lazy files that have a path. A reference to one would keep its `flock` past another thread's close.
 fn kept_paths() -> impl Iterator<Item = (&'static LazyFile, Path)> {
-    let files = Process::get().into_iter().flat_map(|process| process.table.placeholders());
+    let process = Process::get().filter(|_| !IS_OFF.load(Relaxed));
+    let files = process.into_iter().flat_map(|process| process.table.placeholders());
     files.filter_map(|(_, file)| Some((file, kept(file)?)))
 }
 

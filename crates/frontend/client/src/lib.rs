@@ -85,6 +85,7 @@ pub mod calls {
     pub use crate::io::{
         allocate, fstat, is_on_mount, offset, read, refresh, seek, sync, truncate, write, write_as,
     };
+    pub use crate::kept_paths::keep_no_paths;
     pub use crate::kept_paths::{before_chdir, renamed};
     pub use crate::locks::{Conflict, flock, lock, note_kernel_lock, test_lock};
     pub use crate::mappings::{before_making_writable, map_privately};
