@@ -155,7 +155,9 @@ impl Marker {
     pub fn claim(&self, target: &Target, terms: &Terms) -> Result<File> {
         let is_busy = || {
             let path = self.path.display();
-            Error::Refused(format!("another restore is using {path}. Wait for it, or stop it"))
+            Error::Refused(format!(
+                "another restore is using {path}. Wait for it, or stop it. If its node has just died, try again in a few seconds"
+            ))
         };
         let creation = if self.exists() { OFlags::empty() } else { OFlags::CREATE | OFlags::EXCL };
         let mut file = match target.open_in_top(&self.name, OFlags::RDWR | creation) {
