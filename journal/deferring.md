@@ -40,7 +40,7 @@ Someone else attacked the first version on real programs.
 
 1. **It lost synced files.** We had claimed that a later change in the debt's volume cannot outlast the debt. But a fence fails only one change. A job linked four files, skipped the one that got `EIO`, and removed the sources of the rest, among them the lost one. A debtor now pays before it sees any `EIO` (case DF3).
 2. `psignal`, `shm_unlink`, `msync` and their like told without paying. They are hooked now.
-3. A process that was fenced earlier is killed at its next payment. It now stops deferring at its first `EIO`, and the node defers no link or rename for it (case DF4). The library can still defer its close, if the error came before an `exec`. The simulator met this too, as renames that failed long after a fault.
+3. A process that was fenced earlier is killed at its next payment. It now stops deferring at its first `EIO`, and the node defers no link or rename for it (case DF4). [Nor a close](bugs/df4-killed-for-a-close-after-exec.md), even after an `exec`. The simulator met this too, as renames that failed long after a fault.
 
 20,763 confirmed deliveries through reloads, moves, cuts and kills lost nothing, and on a healthy cluster nobody was killed.
 Real Dovecot then passed the audit's `deferring.plan`, with Maildir and with mdbox. A library that never pays fails it.

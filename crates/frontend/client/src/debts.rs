@@ -11,7 +11,8 @@
 //! - Only a process with one thread defers, and not in a call that has interrupted another. So no debt arises
 //!   between a payment and the call that it was made for.
 //! - A debtor pays before it sees `EIO`. A fence fails only one change, and the next could outlast a lost debt.
-//! - A process that has been fenced cannot pay, whatever it has been told.
+//! - A process that has been fenced cannot pay, whatever it has been told. Its library forgets that at an `exec`,
+//!   so the node says it again with each open.
 
 use std::io::Write;
 use std::os::fd::{IntoRawFd, RawFd};
@@ -90,6 +91,7 @@ impl Process {
                 && !self.has_threads.load(SeqCst)
                 && !self.has_private_descriptors.load(SeqCst)
                 && !self.debt.has_stopped.load(SeqCst)
+                && !connection.sender.is_barred_from_debts()
                 && !nesting::is_nested()
                 && (pid.is_init() || test_kill_process(pid) != Err(rustix::io::Errno::SRCH))
         })

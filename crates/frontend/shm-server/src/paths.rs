@@ -225,6 +225,10 @@ impl Server {
             Conclusion::Data(data) => return self.reply_with_data(id, slot, data),
             Conclusion::Opened { inode, access, created } => {
                 let (file, handle) = opened.expect("the walk has opened a file");
+                // The library defers a close without asking.
+                if access & W_OK != 0 && !engine.may_defer(process) {
+                    self.channel(id).log.receiver.bar_debts();
+                }
                 let is_directory = inode.kind == Kind::Directory;
                 let open = OpenFile { process, file, handle, access, is_directory };
                 let open = self.open_files.add_lazy(open);

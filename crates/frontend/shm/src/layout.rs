@@ -14,6 +14,7 @@
 //!      200 │ debts           it has deferred a call     │
 //!      208 │ terms           for its next call          │
 //!      216 │ debt volume     where it has deferred it   │
+//!      224 │ barred          it could not pay a debt    │
 //!      256 │ 8 × slot: a state and an outcome         │
 //!     2304 │ 8 × doubt       only in an intent file     │
 //!     4096 ├────────────────────────────────────────────┤
@@ -55,6 +56,8 @@ pub const DEBTS: usize = 200;
 pub const TERMS: usize = 208;
 /// The volume of the latest debt. Since version 5.
 pub const DEBT_VOLUME: usize = 216;
+/// Zero unless the node has found the process fenced, so that it could not pay a debt. Since version 5.
+pub const BARRED: usize = 224;
 
 /// What became of a log's last logged append.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -288,6 +291,7 @@ fn golden() {
             "debts",
             &format!("{:?}", (DEBTS, TERMS, DEBT_VOLUME, terms.encode(), crate::PAYMENT)),
         )
+        .text("barred", &BARRED.to_string())
         .text("socket", crate::SOCKET)
         .check();
 }

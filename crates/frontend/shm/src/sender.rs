@@ -144,6 +144,11 @@ impl Sender {
         self.memory.debt()
     }
 
+    /// Whether the node has said that the process could not pay a debt.
+    pub fn is_barred_from_debts(&self) -> bool {
+        self.memory.u64(layout::BARRED).load(SeqCst) != 0
+    }
+
     /// Sets the terms of the process's next call.
     pub fn set_terms(&self, terms: Terms) {
         self.memory.u64(TERMS).store(terms.encode(), Relaxed);
