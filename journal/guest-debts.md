@@ -2,7 +2,7 @@
 
 > - **Problem.** With nodes 1 ms apart, a guest took 99 ms for a delivery and 624 ms to fetch 100 messages, against 11 and 8 on bare metal.
 > - **Options.** Let a process that defers owe its confirmation. Detect pauses through KVM's clock records, and rely on a confirmation until the next.
-> - **Decision.** The debt, which is exact. `detect_pauses` is faster for reading, but is only [a patch](detect-pauses.patch) until someone else has attacked it under faults.
+> - **Decision.** Both. The debt is exact, and Dovecot's example uses it. `detect_pauses` is much faster for reading, but rests on what KVM does not promise, so it is off by default.
 
 ## What each gains
 
@@ -53,4 +53,5 @@ The count misses a pause of the host itself, if that is a guest, and a rewind of
 A missed pause allows a second of stale reads. An fsync stays exact.
 
 **No test pauses a real guest that runs emberfs.** Case C5e puts a file in place of the records, and fails if that never changes. The version did change in each of five ways of pausing a tiny guest without a kernel.
-The benchmark's runs used this machine's real records. Someone else has read this code, but has not run it under faults, since the audit cannot move the records.
+We tried to boot Linux 7.2 under QEMU for a real pause, but our machines' nested KVM emulates a guest's kernel code, and stopped at an instruction that it lacks.
+The benchmark's runs used this machine's real records. Two others have read this code, but have not run it under faults, since the audit cannot move the records. The simulator does, with clocks that stop, and finds stale reads once its nodes ignore the count.

@@ -9,7 +9,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use emberfs_host::FailStop;
+use emberfs_host::{FailStop, PauseCount};
 use emberfs_journal::FlushMethod;
 use emberfs_map::Location;
 use emberfs_types::{ClusterId, NodeId, ShardId, Version, text};
@@ -127,6 +127,13 @@ pub struct Config {
     /// hypervisor may stop the clock, and speed matters more than that (`journal/confirming-once.md`).
     #[serde(default, alias = "confirm_within", deserialize_with = "units::milliseconds")]
     pub confirm_within_ms: u64,
+    /// Whether such a node learns of pauses from KVM, and relies on a confirmation until the next one.
+    ///
+    /// With nodes 1 ms apart, it makes reading mail over ten times as fast. It is off because KVM does not
+    /// promise to show every pause, and a missed one allows stale reads for a second. Turn it on under QEMU or
+    /// Firecracker on hosts that are not guests themselves, and are never suspended (`journal/guest-debts.md`).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub detect_pauses: bool,
     /// Whether files can be mapped privately, and programs run from the mount. A change takes a restart.
     ///
     /// git and Cyrus need it, and Dovecot does not. It gains no speed. It is off because a mapping can show
@@ -364,6 +371,7 @@ impl Config {
             idmapped_mounts: false,
             clock_runs_through_pauses: None,
             confirm_within_ms: 0,
+            detect_pauses: false,
             shared_mappings: false,
             fail_stop: Vec::new(),
             lock_files: Vec::new(),
@@ -498,6 +506,11 @@ impl Config {
     /// hypervisor may.
     pub fn trusts_clock(&self) -> bool {
         self.clock_runs_through_pauses.unwrap_or_else(hypervisor::is_absent)
+    }
+
+    /// The means of detecting pauses or the reason for its lack, if the node needs one and is to use it.
+    pub fn pause_count(&self) -> Option<Result<PauseCount, &'static str>> {
+        (self.detect_pauses && !self.trusts_clock()).then(PauseCount::find)
     }
 
     /// [`Self::confirm_within_ms`], or 0 on a node that never confirms.

@@ -59,6 +59,9 @@ pub struct Status {
     /// For how long it relies on a confirmation, although its clock may stop.
     #[serde(default)]
     pub confirm_within: Duration,
+    /// It relies on a confirmation until KVM shows a pause.
+    #[serde(default)]
+    pub detects_pauses: bool,
     /// Why the node serves no HTTP, if it does not.
     #[serde(default)]
     pub http_error: Option<String>,

@@ -89,6 +89,9 @@ fn show_cluster(Arguments { mount, config, json, .. }: &Arguments) -> Result<Hea
     Ok(report.health)
 }
 
+/// What `detect_pauses` gives up, to follow the word "leases".
+pub const UNTIL_A_PAUSE: &str = "last until KVM shows a pause (`detect_pauses`). It shows none of the host itself, after which reads can be stale for 1 s";
+
 /// What `confirm_within_ms` gives up, to follow the word "leases".
 pub fn reliance(span: Duration) -> String {
     let ms = span.as_millis();
@@ -206,6 +209,8 @@ impl Report {
         }
         if !self.node.confirm_within.is_zero() {
             let _ = writeln!(text, "Leases {}.", reliance(self.node.confirm_within));
+        } else if self.node.detects_pauses {
+            let _ = writeln!(text, "Leases {UNTIL_A_PAUSE}.");
         }
         if !self.node.unapplied.needs_restart.is_empty() {
             let names = self.node.unapplied.needs_restart.join(", ");

@@ -33,6 +33,9 @@ use crate::{
     Error, dirs, http, identity, journal_check, journal_place, migration, restart, slow_disks, twin,
 };
 
+/// For how long a node that detects pauses relies on a confirmation. It bounds the harm of a pause that KVM hides.
+const TRUST_BETWEEN_PAUSES: std::time::Duration = std::time::Duration::from_secs(1);
+
 /// Names a [`Bug`] to plant, in a build that can have them.
 ///
 /// It shows that `emberfs check` can fail, and gains no speed. It is off because each bug breaks a
@@ -200,7 +203,8 @@ fn open(
         )?;
     }
 
-    if !config.trusts_clock() {
+    let pauses = config.pause_count().and_then(Result::ok);
+    if !config.trusts_clock() && pauses.is_none() {
         info!("the clock may stop in a pause, so a replica confirms calls: see `emberfs doctor`");
     }
     let settings = emberfs_engine::Config {
@@ -210,7 +214,7 @@ fn open(
         shard: ShardId::FIRST,
         dirsync: config.dirsync,
         trusts_clock: config.trusts_clock(),
-        confirm_within: config.confirm_within(),
+        confirm_within: pauses.map_or_else(|| config.confirm_within(), |_| TRUST_BETWEEN_PAUSES),
         mappings: config.mappings,
         lock_files: Vec::leak(
             config.protections().lock_files.into_iter().map(|it| &*it.leak()).collect(),
@@ -251,6 +255,7 @@ fn open(
         signals,
         started,
         absence,
+        pauses,
     })
 }
 

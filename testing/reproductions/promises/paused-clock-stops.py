@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""paused-clock-stops.py BINARIES NEW_SCRATCH_DIRECTORY [control | copy | reopen | defer]
+"""paused-clock-stops.py BINARIES NEW_SCRATCH_DIRECTORY [control | copy | reopen | defer | detect]
 
 A hypervisor pauses a machine, and its clock skips the pause. Meanwhile another node replaces a file's contents and a folder,
 and takes the machine's lock. The machine resumes before it can hear of that from a peer or the map.
@@ -10,15 +10,19 @@ A preloaded library stands in for the hypervisor. It redirects its own process's
 from CLOCK_BOOTTIME. With `control`, the nodes are falsely told that the clock runs through a pause, and the case must fail.
 With `copy`, the only call is a `copy_file_range` from where the file used to end, and the machine can reach its peers again.
 With `reopen`, a shell opens a replaced mailbox for appending, and its child delivers to `/dev/fd/3`.
-With `defer`, processes under `--defer` each get an old answer, which they must not live to tell."""
-import errno, fcntl, os, signal, struct, subprocess, sys, threading, time
+With `defer`, processes under `--defer` each get an old answer, which they must not live to tell.
+With `detect`, the machine has `detect_pauses`, and a file stands in for KVM's records. It is skipped except in a KVM guest.
+With `detect control` those records never change, and the case must fail."""
+import errno, fcntl, os, re, signal, struct, subprocess, sys, threading, time
 import small_cluster
 from small_cluster import *
 
+DETECTS = "detect" in sys.argv[3:]
 HYPERVISOR = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -48,6 +52,14 @@ __attribute__((constructor)) static void redirect(void) {
     memcpy(jump + 2, &target, 8);
     if (skipped == MAP_FAILED || !entry || pwrite(memory, jump, 12, (off_t)entry) != 12) abort();
     close(file), close(memory);
+    if (!getenv("RECORDS")) return;
+    char line[512];
+    unsigned long start, end;
+    FILE *maps = fopen("/proc/self/maps", "r");
+    while (fgets(line, sizeof line, maps) && !strstr(line, "[vvar_vclock]")) {}
+    sscanf(line, "%lx-%lx", &start, &end), fclose(maps), file = open(getenv("RECORDS"), O_RDONLY);
+    if (mmap((void *)start, end - start, PROT_READ, MAP_SHARED | MAP_FIXED, file, 0) == MAP_FAILED) abort();
+    close(file);
 }
 """
 
@@ -100,7 +112,12 @@ def make_guest(cluster, node):
     guest = os.environ | {"LD_PRELOAD": scratch + "/hypervisor.so", "SKIPPED": skipped}
     config = f"{cluster.dir}/node/{node}/config.toml"
     text = open(config).read()
-    "control" in sys.argv[3:] or open(config, "w").write(text.replace("through_pauses = true", "through_pauses = false"))
+    if DETECTS:
+        guest["RECORDS"] = f"{scratch}/{node}[vvar_vclock]"
+        open(guest["RECORDS"], "wb").write(struct.pack("I", 2).ljust(8192, b"\0"))
+        text = "detect_pauses = true\n" + re.sub("(?m)^detect_pauses.*", "", text)
+    if DETECTS or "control" not in sys.argv[3:]:
+        open(config, "w").write(text.replace("through_pauses = true", "through_pauses = false"))
     cluster.as_in_production(node, guest)
     return guest, skipped
 
@@ -129,6 +146,8 @@ def pause(cluster, node):
     fcntl.flock(lock, fcntl.LOCK_EX), fcntl.lockf(lock, fcntl.LOCK_EX)
     open(skipped, "r+b", buffering=0).write(struct.pack("q", time.monotonic_ns() - began))
     os.rename(cluster.dir + "/map", cluster.dir + "/map.away")
+    if DETECTS and "control" not in sys.argv[3:]:
+        open(guest["RECORDS"], "r+b", buffering=0).write(struct.pack("I", 4))
     answers = {way: ask(process, "after") for way, process in readers.items()}
     [os.kill(pid, signal.SIGCONT) for pid in pids]
     answers = {way: answer.readline() for way, answer in answers.items()}
@@ -220,6 +239,9 @@ def defer_over_pause(cluster: Cluster) -> str | None:
 
 
 def case():
+    sources = "/sys/devices/system/clocksource/clocksource0/available_clocksource"
+    if DETECTS and ("kvm-clock" not in open(sources).read() or "[vvar_vclock]" not in open("/proc/self/maps").read()):
+        return None
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", small_cluster.SCRATCH + "/hypervisor.so"], input=HYPERVISOR, text=True, check=True)
     cluster = Cluster("--nodes", "4")
     if "copy" in sys.argv[3:]:

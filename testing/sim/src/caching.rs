@@ -139,7 +139,10 @@ impl World {
     pub fn cached_answer(&self, node: NodeId, call: &Call) -> Option<Answer> {
         let ProcessCache { cache, generations, own_writes, .. } =
             self.processes[&call.caller.process.pid].caches.get(&ShardId::of(call.file.volume))?;
-        let now = self.machine(node).clock.read(self.now());
+        let machine = self.machine(node);
+        let seen = || machine.daemon.as_ref()?.pauses_seen_by(ShardId::of(call.file.volume));
+        (!self.setup.detects_pauses || seen() == Some(machine.kernel.pauses)).then_some(())?;
+        let now = machine.clock.read(self.now());
         let validator = Validator { counters: generations.counters(), own_writes, now };
         let found = |file| Some(Reply::Found(file, cache.attributes(validator, file)?));
         Some(Ok(match call.op {

@@ -71,6 +71,8 @@ impl Unanswered {
 #[derive(Default)]
 pub struct Kernel {
     pub notices: BTreeMap<ShardId, Notices>,
+    /// How often the clock has stopped.
+    pub pauses: u32,
     /// The processes that log.
     pub loggers: BTreeSet<ProcessId>,
     /// The descriptors through which each shard lets them log.

@@ -52,6 +52,10 @@ impl Config {
                 fix,
             ));
         }
+        if self.detect_pauses && self.confirm_within_ms > 0 {
+            let problem = "cannot be combined with `confirm_within_ms`".to_owned();
+            return Err(ConfigError::field("detect_pauses", problem, "Remove one of the two"));
+        }
         if self.confirm_within_ms > 1000 {
             let fix = "give at most 1000 milliseconds; more than 10 gains little";
             let problem = format!("is {}", self.confirm_within_ms);

@@ -80,7 +80,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Shortcut for Engine<J, S, L> {
         let Self { shared, replicator, .. } = self;
         self.primaries.contains_key(&volume)
             && shared.now < replicator.lease(volume)
-            && (shared.now < confirmations::trusted_until(volume, &shared.config, replicator)
+            && (shared.now < confirmations::trusted_until(volume, shared, replicator)
                 || replicator.is_confirmed(volume, began))
     }
 

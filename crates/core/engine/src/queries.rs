@@ -52,12 +52,14 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     pub fn permit(&self, volume: VolumeId) -> Option<(Epoch, Instant)> {
         let epoch = self.routes.get(&volume)?.permit()?;
         let open = (self.trusts_clock() || !self.shared.config.confirm_within.is_zero())
+            // A write that was logged before a pause could land after its lock had passed on.
+            && self.shared.resumed.is_none()
             && self.primaries.get(&volume)?.allows_logging()
             && !self.replicator.space_low(volume)
             && !self.replicator.is_nearly_full();
         let mut lease = open.then(|| self.replicator.lease(volume))?;
         if !self.trusts_clock() {
-            let own = trusted_until(volume, &self.shared.config, &self.replicator);
+            let own = trusted_until(volume, &self.shared, &self.replicator);
             lease = lease.min(own).min(self.shared.callers.others_trusted_until(volume));
         }
         Some((epoch, self.shared.callers.give_permit(volume, lease, self.shared.now)?))

@@ -50,6 +50,8 @@ pub(crate) struct Shared {
     /// Messages from this node to itself.
     pub loopback: VecDeque<SessionMessage>,
     pub counters: Counters,
+    /// When the machine was last found to have been paused, on a node that detects that.
+    pub resumed: Option<Instant>,
     /// The daemon is about to stop, so it takes no file lease.
     pub is_stopping: bool,
     /// When the changes that wait for room get `ENOSPC` at the latest, because the daemon is stopping.

@@ -137,6 +137,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 outputs: VecDeque::new(),
                 loopback: VecDeque::new(),
                 counters: Counters::default(),
+                resumed: None,
                 is_stopping: false,
                 room_waits_end: Instant::NEVER,
             },

@@ -36,6 +36,13 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.shared.batch += 1;
     }
 
+    /// Learns that the clock may have stood still before `now`, so that no confirmation so far can be relied on.
+    /// From the first call on, the engine counts on hearing of every pause before any input that is later.
+    pub fn handle_resumed(&mut self, now: Instant) {
+        self.shared.resumed = Some(now.max(self.replicator.next_ticket().0));
+        self.shared.revoke_all();
+    }
+
     /// Learns that the daemon has been frozen since `began` while its callers ran, so that their calls have
     /// used up that time (R11). It comes before the [`Self::set_time`] that ends the freeze.
     pub fn handle_freeze(&mut self, began: Instant, now: Instant) {

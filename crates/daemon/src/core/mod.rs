@@ -80,6 +80,7 @@ pub struct Parts {
     pub signals: StopSignals,
     pub started: Instant,
     pub absence: Option<Absence>,
+    pub pauses: Option<emberfs_host::PauseCount>,
 }
 
 /// The state that the engine threads and the coordinator share.
@@ -149,7 +150,8 @@ impl Core {
         let library =
             emberfs_shm_server::NodeWide::new(keeper, mount.shared_processes(), move || {
                 version.get()
-            })?;
+            })?
+            .detecting(parts.pauses);
         let common = Arc::new(Common {
             mailboxes,
             mount,

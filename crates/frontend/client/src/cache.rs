@@ -177,7 +177,8 @@ impl Connection {
     }
 
     fn consult<T>(&self, answer: impl FnOnce(&Cache, Validator) -> Option<T>) -> Option<T> {
-        let memory = self.cache.memory.try_read().ok()?;
+        let memory =
+            self.cache.memory.try_read().ok().filter(|_| !self.control.may_have_paused())?;
         let (counters, own_writes) = (self.control.generations(), &self.cache.own_writes);
         let validator = Validator { counters, own_writes, now: now() };
         let answer = answer(Cache::in_memory(&memory[..size_of::<Cache>()]), validator)?;

@@ -3,7 +3,7 @@
 //!
 //! ```text
 //!    0 │ asleep 4 │ spin 4 │ processor 4 │ busy_poll 4 │ device 8 │ channels 4 │ stopping 4 │
-//!   32 │ yields 4 │
+//!   32 │ yields 4 │ pause count 4 │ pause count's offset 8 │
 //!   64 │ heartbeat 8 │
 //!  128 │ a robust mutex that the daemon holds for as long as it lives │
 //! 4096 │ 1024 × permit: volume 8, epoch 8, until 8, spare 8
@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use emberfs_cache::{COUNTERS, Generations};
+use emberfs_host::PauseCount;
 use emberfs_types::{Epoch, Instant, VolumeId};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags};
@@ -35,6 +36,9 @@ const DEVICE: usize = 16;
 const CHANNELS: usize = 24;
 const STOPPING: usize = 28;
 const YIELDS: usize = 32;
+const PAUSE_COUNT: usize = 36;
+/// Zero unless the node detects pauses. Since version 5.
+const PAUSE_OFFSET: usize = 40;
 const HEARTBEAT: usize = 64;
 const LIVENESS: usize = 128;
 const PERMITS_START: usize = 4096;
@@ -91,6 +95,16 @@ impl ControlPage {
     /// Shows the `st_dev` of the node's mount.
     pub fn set_device(&self, device: u64) {
         self.memory.u64(DEVICE).store(device, SeqCst);
+    }
+
+    /// Has processes check for pauses before they use their caches. It must come before any of them connects.
+    pub fn detect_pauses(&self, pauses: PauseCount) {
+        self.memory.u64(PAUSE_OFFSET).store(pauses.offset().cast_unsigned() as u64, SeqCst);
+    }
+
+    /// Shows that whatever was cached before the pauses so far has been revoked.
+    pub fn set_pause_count(&self, count: u32) {
+        self.memory.u32(PAUSE_COUNT).store(count, SeqCst);
     }
 
     /// Tells waiters the longest that they may poll before they sleep.
@@ -167,12 +181,25 @@ impl AsFd for ControlPage {
 
 /// A process's end.
 #[derive(Debug)]
-pub struct ControlView(Memory);
+pub struct ControlView(Memory, Option<PauseCount>);
 
 impl ControlView {
     /// Maps a node's control page.
     pub fn map(file: BorrowedFd) -> io::Result<Self> {
-        Memory::map(file, BYTES, ProtFlags::READ, MapFlags::empty()).map(Self)
+        let memory = Memory::map(file, BYTES, ProtFlags::READ, MapFlags::empty())?;
+        let offset = (memory.u64(PAUSE_OFFSET).load(SeqCst) as usize).cast_signed();
+        // SAFETY: the node runs under the same kernel, and its process trusts it not to crash it.
+        #[allow(unsafe_code)]
+        let pauses = (offset != 0).then(|| unsafe { PauseCount::at(offset) }).flatten();
+        Ok(Self(memory, pauses))
+    }
+
+    /// Whether the machine may have been paused since the node last looked, so that no cache entry can be trusted.
+    pub fn may_have_paused(&self) -> bool {
+        match self.1 {
+            Some(pauses) => pauses.get() != self.0.u32(PAUSE_COUNT).load(SeqCst),
+            None => self.0.u64(PAUSE_OFFSET).load(Relaxed) != 0,
+        }
     }
 
     /// The epoch under which a write to `volume` may be logged at `now`, if it may (R10).
@@ -261,6 +288,7 @@ fn golden() {
     emberfs_golden::Golden::new("control-page")
         .text("offsets", &format!("{offsets:?}"))
         .text("device", &DEVICE.to_string())
+        .text("pauses", &format!("{:?}", (PAUSE_COUNT, PAUSE_OFFSET)))
         .text("crowd", &format!("{:?}", [CHANNELS, STOPPING]))
         .text("yields", &YIELDS.to_string())
         .check();

@@ -35,6 +35,9 @@ pub struct Options {
     /// Have the nodes distrust their clocks, as they do in virtual machines
     #[arg(long)]
     guest: bool,
+    /// Have such nodes detect pauses, which only a guest of KVM can
+    #[arg(long, requires = "guest")]
+    detect_pauses: bool,
     /// How many messages or files each bulk operation has
     #[arg(long, default_value_t = 100, value_parser = value_parser!(u64).range(1..=100_000))]
     count: u64,
@@ -126,6 +129,7 @@ pub fn run(options: &Options) -> Result<()> {
     let builder = Cluster::builder(emberfs_harness::installed_command()?)
         .under(&options.dir)
         .options(["--journal-mb=64", &format!("--clock-runs-through-pauses={}", !options.guest)])
+        .options(options.detect_pauses.then_some("--detect-pauses"))
         .options(options.round_trip_us.map(|us| format!("--round-trip-us={us}")));
     let site = Site::on(builder.start()?)?;
     let desks = options.on.iter().map(|&place| Desk::new(&site, place, options.count));

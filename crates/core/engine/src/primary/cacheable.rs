@@ -61,7 +61,7 @@ impl Primary {
         shared: &Shared,
         replicator: &Replicator<J>,
     ) -> Instant {
-        self.lease_from(replicator).min(trusted_until(self.volume, &shared.config, replicator))
+        self.lease_from(replicator).min(trusted_until(self.volume, shared, replicator))
     }
 
     fn cacheable_context<'a, J: Journal, S>(

@@ -21,7 +21,7 @@ use emberfs_types::{
 };
 
 use super::{Env, Job, Primary};
-use crate::Config;
+use crate::Shared;
 use crate::message::{RequestId, Response, ToSession};
 use crate::tags::Reliance;
 
@@ -31,15 +31,17 @@ const OVERDUE: Duration = Duration::from_secs(1);
 /// Until when a node may answer its own processes on the strength of its volume lease alone.
 pub(crate) fn trusted_until<J: Journal>(
     volume: VolumeId,
-    config: &Config,
+    Shared { config, resumed, .. }: &Shared,
     replicator: &Replicator<J>,
 ) -> Instant {
     if config.trusts_clock {
-        Instant::NEVER
-    } else if config.confirm_within.is_zero() {
+        return Instant::NEVER;
+    }
+    let confirmed_at = replicator.confirmed_at(volume);
+    if config.confirm_within.is_zero() || resumed.is_some_and(|it| confirmed_at < it) {
         Instant::default()
     } else {
-        replicator.confirmed_at(volume) + config.confirm_within
+        confirmed_at + config.confirm_within
     }
 }
 
@@ -99,7 +101,7 @@ impl Primary {
     /// Whether a local read or change needs no further confirmation, given when its system call `began`.
     pub fn is_sure<J: Journal, S>(&self, began: Option<Ticket>, env: &mut Env<'_, J, S>) -> bool {
         let (now, config) = (env.shared.now, &env.shared.config);
-        let until = trusted_until(self.volume, config, env.replicator);
+        let until = trusted_until(self.volume, env.shared, env.replicator);
         // A busy volume is confirmed again before anybody has to wait.
         if now < until && until - now < config.confirm_within / 2 {
             env.replicator.take_ticket(self.volume);
@@ -200,7 +202,9 @@ impl Primary {
     pub fn handle_confirmed<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         let (volume, config) = (self.volume, &env.shared.config);
         if !config.confirm_within.is_zero() {
-            env.shared.callers.note_trusted(volume, trusted_until(volume, config, env.replicator));
+            env.shared
+                .callers
+                .note_trusted(volume, trusted_until(volume, env.shared, env.replicator));
         }
         // A heartbeat may have confirmed it earlier, but only now have its openers' entries been cleared.
         self.unconfirmed.last_open.take_if(|it| env.replicator.is_confirmed(volume, *it));

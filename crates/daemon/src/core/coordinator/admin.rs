@@ -208,6 +208,7 @@ impl Coordinator {
             is_forgotten: self.members.is_forgotten(self.about.config.node),
             is_cordoned: self.members.is_cordoned(self.about.config.node),
             confirm_within: self.about.config.confirm_within(),
+            detects_pauses: matches!(self.about.config.pause_count(), Some(Ok(_))),
             is_unmounted: emberfs_admin::mounts::leads_to(&self.about.config.mount, &runtime_dir)
                 .is_ok_and(|it| !it),
             absence: self.common.absence.as_ref().map(|it| it.reason.clone()),

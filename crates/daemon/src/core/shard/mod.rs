@@ -332,6 +332,8 @@ impl Shard {
         if is_free && self.library.has_only_deferred() {
             self.library.begin_deferred(&mut self.handles, tree);
         }
+        // The rest of the turn must take no call from a process log or the mount, since it could follow a pause.
+        self.library.look_for_pause(|| self.engine.handle_resumed(now()));
     }
 
     /// Returns whether any of the shard's descriptors was ready.
