@@ -84,6 +84,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [The three commits of a Dovecot delivery](dovecot-commits.md)
 - [Deferring the commits of links, renames and closes](deferring.md)
 - [A guest's confirmations: as debts, or until the next pause](guest-debts.md)
+- [A delivery away from the primary](far-deliveries.md)
 - [Counting the commits and round trips of everyday operations](operations.md)
 - [One lock for each lazy file](lazy-file-locks.md)
 - [One configuration of the mount](one-configuration.md)

@@ -71,4 +71,4 @@ The example does not use that, because the same file would lose mail on any othe
 
 **Away from the primary, deferring gains little**, since a change from another node returns only once it is committed. A delivery there makes 41 remote calls, and 13 of its waits are commits.
 We meant to send each path as one request, but a trace showed that this would save at most 7 of those 54 round trips. Most paths need only one lookup.
-They need it because the node gives back its lease on the Maildir at each change of the lock file, and then asks for every name again. A lease that outlives its holder's own changes would save 13 more.
+They need it because the node gives back its lease on the Maildir at each change of the lock file, and then asks for every name again. [Bringing the lease back with the reply](far-deliveries.md) has since saved 19.

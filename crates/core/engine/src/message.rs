@@ -10,7 +10,7 @@ use emberfs_lease::GrantNumber;
 use emberfs_replication as replication;
 use emberfs_types::{
     Answer, Caller, Epoch, Incarnation, Index, Inode, InodeId, Instant, Invalidation, LeaseTerm,
-    NodeId, Op, PageCacheRole, Position, SessionId, VolumeId, VolumeSpace,
+    Name, NodeId, Op, PageCacheRole, Position, SessionId, VolumeId, VolumeSpace,
 };
 use serde::{Deserialize, Serialize};
 
@@ -487,6 +487,27 @@ pub(crate) struct Grant {
     pub attributes: Inode,
     /// How many of the session's leased writes had been applied when it was made.
     pub after: u64,
-    /// Bytes that the holder is likely to read, by offset.
+    /// Bytes that the holder is likely to read, by offset. For a directory, see [`Self::names`].
     pub contents: Vec<(u64, Bytes)>,
+}
+
+/// All the names in a directory.
+pub(crate) type Names = Vec<(Name, InodeId)>;
+
+impl Grant {
+    /// A small directory's lease can come with its names, as its only contents. Since version 5.
+    pub fn names(&self) -> Option<Names> {
+        let (_, bytes) = self.contents.first()?;
+        (self.attributes.kind == emberfs_types::Kind::Directory).then_some(())?;
+        postcard::from_bytes(bytes).ok()
+    }
+
+    pub fn set_names(&mut self, names: &Names) {
+        self.contents = vec![(0, postcard::to_stdvec(names).expect("a vector grows").into())];
+    }
+}
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("leased-names").postcard::<Names>("names").check();
 }

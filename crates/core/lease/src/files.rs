@@ -38,11 +38,21 @@ pub enum Access {
 pub enum GrantReason {
     /// It has read the file, and may get a read lease.
     Read,
+    /// It has changed the file, and may have the lease back that it returned for that, to read. It gets none for a
+    /// while if it has made several changes at once.
+    Change,
     /// It has written the file twice running, and may get the write lease.
     Write,
     /// It has taken an exclusive lock. Other writers will wait their turn, so it may get the write
     /// lease even on a hot file.
     Lock,
+}
+
+impl GrantReason {
+    /// Whether it is a reason for the write lease.
+    pub const fn is_to_write(self) -> bool {
+        matches!(self, Self::Write | Self::Lock)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +79,10 @@ pub struct LeaseTable {
     /// Those of `recalled` that the holder has yet to be told of.
     unsent: Vec<(SessionId, InodeId)>,
     hot: BTreeMap<InodeId, Contention>,
+    /// Until when each file gets no lease with a change, since a change has had to recall its own session's lease.
+    crowded: BTreeMap<InodeId, Instant>,
+    /// Each session's last return.
+    returned: BTreeMap<SessionId, Vec<(InodeId, GrantNumber)>>,
     granted: GrantNumber,
 }
 
@@ -81,6 +95,11 @@ impl LeaseTable {
     /// Whether any lease on the file is out.
     pub fn is_leased(&self, inode: InodeId) -> bool {
         self.leases.contains_key(&inode)
+    }
+
+    /// Whether a session holds a lease on the file.
+    pub fn is_held_by(&self, inode: InodeId, session: SessionId) -> bool {
+        self.leases.get(&inode).is_some_and(|holders| holders.contains_key(&session))
     }
 
     /// Whether the write lease on the file is out.
@@ -156,6 +175,7 @@ impl LeaseTable {
                 // A holder's own changes may have been sent before it had the write lease. If each
                 // of them were granted the lease again, the next would have to recall it.
                 contended |= holder != by || lease.write;
+                self.crowded.extend((holder == by).then_some((inode, now + COOLING)));
                 if self.recalled.insert((holder, inode)) {
                     self.unsent.push((holder, inode));
                 }
@@ -177,7 +197,11 @@ impl LeaseTable {
         to: SessionId,
         reason: GrantReason,
     ) -> Option<(GrantNumber, bool)> {
-        let write = reason != GrantReason::Read;
+        let write = reason.is_to_write();
+        if reason == GrantReason::Change {
+            self.returned.get(&to)?.iter().find(|it| it.0 == inode)?;
+            self.crowded.get(&inode).is_none_or(|&until| until <= now).then_some(())?;
+        }
         let is_hot = self.hot.get(&inode).is_some_and(|contention| now < contention.until);
         let stands_in_the_way = |(&holder, lease): (&SessionId, &Lease)| {
             (holder != to && (write || lease.write)) || self.recalled.contains(&(holder, inode))
@@ -202,6 +226,14 @@ impl LeaseTable {
         Some((number, lease.write))
     }
 
+    /// Takes back the leases that a session has returned together.
+    pub fn take_returns(&mut self, from: SessionId, leases: Vec<(InodeId, GrantNumber)>) {
+        for &(inode, number) in &leases {
+            self.take_back(inode, from, number);
+        }
+        self.returned.insert(from, leases);
+    }
+
     /// Takes a lease back from its holder, unless it has been granted again since `number`.
     pub fn take_back(&mut self, inode: InodeId, from: SessionId, number: GrantNumber) {
         let Some(holders) = self.leases.get_mut(&inode) else { return };
@@ -217,6 +249,7 @@ impl LeaseTable {
 
     /// Forgets the leases of a session that can no longer be using them.
     pub fn end_session(&mut self, session: SessionId) {
+        self.returned.remove(&session);
         self.recalled.retain(|&(holder, _)| holder != session);
         self.leases.retain(|_, holders| {
             holders.remove(&session);
@@ -251,6 +284,7 @@ impl LeaseTable {
     /// Forgets the files that are no longer hot.
     pub fn cool(&mut self, now: Instant) {
         self.hot.retain(|_, contention| now < contention.until);
+        self.crowded.retain(|_, until| now < *until);
     }
 }
 
@@ -308,6 +342,20 @@ mod tests {
             assert_eq!(table.grant(START, FILE, A, GrantReason::Write), None);
         }
         assert!(table.grant(START + COOLING, FILE, A, GrantReason::Write).is_some());
+    }
+
+    #[test]
+    fn changes_that_crossed_a_grant_recall_it_only_once_and_readers_still_get_leases() {
+        let mut table = LeaseTable::default();
+        assert_eq!(table.grant(START, FILE, A, GrantReason::Change), None, "it returned none");
+        let (number, _) = table.grant(START, FILE, A, GrantReason::Read).unwrap();
+        table.take_returns(A, vec![(FILE, number)]);
+        let (number, write) = table.grant(START, FILE, A, GrantReason::Change).unwrap();
+        assert!(!write && !table.clear(START, FILE, A, Access::Change));
+        table.take_returns(A, vec![(FILE, number)]);
+        assert_eq!(table.grant(START, FILE, A, GrantReason::Change), None);
+        assert!(table.grant(START, FILE, A, GrantReason::Read).is_some());
+        assert!(table.grant(START + COOLING, FILE, A, GrantReason::Change).is_some());
     }
 
     #[test]

@@ -233,7 +233,10 @@ impl Primary {
     }
 
     /// Fails the calls that have waited as long as a parked one may, and drops old renewals.
-    pub(super) fn expire_unconfirmed<J: Journal, S>(&mut self, env: &mut Env<'_, J, S>) {
+    pub(super) fn expire_unconfirmed<J: Journal, S: SharedArea>(
+        &mut self,
+        env: &mut Env<'_, J, S>,
+    ) {
         let now = env.shared.now;
         let session = self.sessions.get(&env.shared.config.node).map(|it| it.id);
         self.unconfirmed.ahead.retain(|it| Some(it.call.0) == session);

@@ -243,7 +243,12 @@ impl Primary {
         }
     }
 
-    fn refuse_lock<J: Journal, S>(&mut self, job: &Job, errno: Errno, env: &mut Env<'_, J, S>) {
+    fn refuse_lock<J: Journal, S: SharedArea>(
+        &mut self,
+        job: &Job,
+        errno: Errno,
+        env: &mut Env<'_, J, S>,
+    ) {
         let inode = job.request.inode;
         if self.locks.unrecorded.contains(&inode) {
             let edit = self.record_locks(inode, env);

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Change, Edit, Epoch, Index, Journal, MetaKey, NodeId, Position, Undecodable, VolumeId,
-    read_meta,
+    Change, Edit, Epoch, Index, Journal, MetaKey, NodeId, Position, SharedArea, Undecodable,
+    VolumeId, read_meta,
 };
 
 use super::execute::Outcome;
@@ -77,7 +77,7 @@ impl Primary {
     }
 
     /// Ends a job without executing it, if a lock that it relies on may have passed on. Returns whether it did.
-    pub(super) fn refuse_if_revoked<J: Journal, S>(
+    pub(super) fn refuse_if_revoked<J: Journal, S: SharedArea>(
         &mut self,
         job: &Job,
         env: &mut Env<'_, J, S>,

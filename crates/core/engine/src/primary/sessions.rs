@@ -366,9 +366,7 @@ impl Primary {
                     self.add_callback(node, inode, since);
                 }
                 let was_recalling = self.leases.is_recalling();
-                for (inode, number) in leases {
-                    self.leases.take_back(inode, id, number);
-                }
+                self.leases.take_returns(id, leases);
                 if was_recalling {
                     self.retry(env);
                 }

@@ -46,6 +46,8 @@ struct Known {
     attributes: Option<Inode>,
     /// `None` for a name that does not exist.
     names: BTreeMap<Name, Option<InodeId>>,
+    /// No other name exists.
+    has_all_names: bool,
     listings: BTreeMap<(Cookie, u32), Reply>,
     data: BTreeMap<u64, Bytes>,
     bytes: usize,
@@ -92,11 +94,9 @@ impl Cache {
             file.known.attributes = Some(grant.attributes);
             (file.write, file.size) = (grant.write, grant.attributes.size);
             file.used = now;
-            for (offset, data) in &grant.contents {
-                file.known.data.insert(*offset, data.clone());
-                file.known.bytes += data.len() + OVERHEAD;
-                self.bytes += data.len() + OVERHEAD;
-            }
+            let bytes = file.known.take_contents(grant);
+            file.known.bytes += bytes;
+            self.bytes += bytes;
         }
         usable && !file.wanted_back
     }
@@ -218,7 +218,7 @@ impl Cache {
                 Reply::Data(known.read(offset, end.max(offset))?)
             }
             Op::Lookup(name) if allowed(X_OK) => {
-                let Some(inode) = *known.names.get(name)? else { return Some(Err(Errno::ENOENT)) };
+                let Some(inode) = known.child(name)? else { return Some(Err(Errno::ENOENT)) };
                 Reply::Found(FileId { inode, ..call.file }, self.touch(inode, now)?.0)
             }
             _ => return None,
@@ -234,6 +234,24 @@ impl Cache {
 }
 
 impl Known {
+    /// Keeps the names or the bytes that came with a grant, and returns their cost.
+    fn take_contents(&mut self, grant: &Grant) -> usize {
+        if let Some(names) = grant.names() {
+            self.names = names.into_iter().map(|(name, inode)| (name, Some(inode))).collect();
+            self.has_all_names = true;
+            self.names.keys().map(|name| name.as_bytes().len() + OVERHEAD).sum()
+        } else {
+            self.data.extend(grant.contents.iter().cloned());
+            grant.contents.iter().map(|(_, data)| data.len() + OVERHEAD).sum()
+        }
+    }
+
+    /// What a name leads to, if that is known.
+    #[expect(clippy::option_option, reason = "a name can be known not to exist")]
+    fn child(&self, name: &Name) -> Option<Option<InodeId>> {
+        self.names.get(name).copied().or(self.has_all_names.then_some(None))
+    }
+
     /// The bytes `start..end`, if earlier reads cover them.
     fn read(&self, start: u64, end: u64) -> Option<Bytes> {
         let mut joined = Vec::new();

@@ -14,6 +14,7 @@ use super::Route;
 use crate::Shared;
 use crate::fencing::{Unconfirmed, Writers};
 use crate::message::{CallRequest, Dedup, Grant, InSession, RequestId};
+use crate::primary::lock_files;
 
 /// A leased write smaller than this waits this long for the next call. An update to an index is
 /// several of them, and if the first went alone the rest would wait for a second flush.
@@ -40,15 +41,21 @@ impl Route {
         if let Op::Write(write) = &call.op {
             return self.write_under_lease(call, write, role, writers, shared).map(Ok);
         }
-        if looks_up_lock_file(call, shared) {
-            return None;
-        }
         let answer = self.cache.answer(call, shared.now)?;
-        if crate::watching::is_upgrade(&call.op, role, &answer) {
+        if self.may_show_abandoned_lock(call, &answer, shared)
+            || crate::watching::is_upgrade(&call.op, role, &answer)
+        {
             return None;
         }
         shared.counters.lease_hits += 1;
         Some(answer)
+    }
+
+    /// Only the primary knows when another session's lock file is abandoned. This session's outlasts its leases.
+    fn may_show_abandoned_lock(&self, call: &Call, answer: &Answer, shared: &Shared) -> bool {
+        let Ok(Reply::Found(_, file)) = answer else { return false };
+        let is_own = |session| lock_files::is_held_by(file, session);
+        looks_up_lock_file(call, shared) && !self.session.id().is_some_and(is_own)
     }
 
     /// The answer that the node's leases give to a call that changes nothing, and when they run out.
@@ -154,13 +161,13 @@ impl Route {
         let mut declined = Vec::new();
         let mut covered = None;
         let current = current.filter(|_| shared.config.trusts_clock && !shared.is_stopping);
+        // A node that changes a file is no more likely than a reader to come back to it.
+        let own = self.session.id().filter(|_| current.is_none_or(|it| !it.0.op.mutates()));
         for grant in grants {
             let is_new = !self.cache.holds(grant.inode);
             if self.cache.accept(&grant, current.is_some(), shared.now) {
                 let times = (shared.now, shared.wall);
-                if is_new
-                    && let Some(end) = self.brief_leases.note(&grant, self.session.id(), times)
-                {
+                if is_new && let Some(end) = self.brief_leases.note(&grant, own, times) {
                     shared.wake_at(end);
                 }
                 covered = covered.or(current.filter(|(call, _)| call.file.inode == grant.inode));
@@ -262,7 +269,6 @@ impl Route {
     }
 }
 
-/// No lease answers such a call, because only the primary knows whether the file has been abandoned.
 fn looks_up_lock_file(call: &Call, shared: &Shared) -> bool {
     matches!(&call.op, Op::Lookup(name) if shared.config.is_lock_file(name))
 }
