@@ -207,11 +207,15 @@ impl Server {
         };
         let opened = job.walk.opened();
         self.channel(id).dentries = job.walk.take_dentries();
+        // The same system call goes on through the kernel (R11).
+        let caller = job.walk.caller();
+        if conclusion == Conclusion::Declined
+            || caller.recipient == emberfs_types::Recipient::Upgrade
+        {
+            engine.note_declined(caller);
+        }
         let outcome = match conclusion {
-            Conclusion::Declined => {
-                engine.note_declined(job.walk.caller());
-                Outcome::Declined
-            }
+            Conclusion::Declined => Outcome::Declined,
             Conclusion::Failed(errno) => Outcome::Failed(errno),
             Conclusion::Done => {
                 if let Some((dir, Op::Link { .. } | Op::Rename { .. })) = job.walk.steps().last()

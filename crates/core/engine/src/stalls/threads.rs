@@ -37,6 +37,11 @@ impl ThreadId {
         Self(process, Task::Thread(u32::MAX - 1), None)
     }
 
+    /// Stands for whichever of a process's threads has last been answered late through the kernel.
+    pub const fn last_on_mount(process: ProcessId) -> Self {
+        Self(process, Task::Thread(u32::MAX - 2), None)
+    }
+
     /// Stands for a walk that the library is about to leave to the kernel. It does not say in which thread.
     pub const fn declined(process: ProcessId) -> Self {
         Self(process, Task::Thread(u32::MAX), None)

@@ -486,6 +486,34 @@ fn call_across_a_reload(op: impl Fn(Open) -> Op) {
     assert_in_time(&rig, began);
 }
 
+/// Y13.
+#[test]
+fn a_directorys_upgrade_does_not_start_afresh_after_a_reload() {
+    let mut rig = Rig::new();
+    let dir = Open { file: FileId::ROOT, ..rig.create(D) };
+    rig.isolate(&[D]);
+    let began = rig.now();
+    rig.run(Duration::from_secs(3));
+    rig.reload(D);
+    rig.resume_waits(D, began);
+    rig.recipient = Recipient::Upgrade;
+    assert_eq!(rig.call(dir, Op::GetAttr), Err(Errno::EIO));
+    assert_in_time(&rig, began);
+}
+
+#[test]
+fn a_directorys_upgrade_does_not_start_afresh_after_a_files() {
+    let mut rig = Rig::new();
+    let dir = Open { file: FileId::ROOT, ..rig.create(D) };
+    let began = rig.now();
+    rig.task = emberfs_types::Task::Thread(1);
+    assert_eq!(delayed(&mut rig, dir, lookup("file"), 3000), Err(Errno::ENOENT));
+    rig.lose(|_, _, message| message.contains("CallRequest"));
+    (rig.recipient, rig.task) = (Recipient::Upgrade, emberfs_types::Task::Unknown);
+    assert_eq!(rig.call(dir, lookup("directory")), Err(Errno::EIO));
+    assert_in_time(&rig, began);
+}
+
 /// A call has several steps, and the first may fail without ending it, as an upgrade does.
 #[test]
 fn a_call_that_began_late_in_a_long_stop_does_not_start_afresh_at_its_next_step() {
