@@ -499,7 +499,7 @@ impl Config {
     /// the rest are left for the mail processes and for digestion.
     pub fn engine_threads(&self) -> usize {
         let cores = || std::thread::available_parallelism().map_or(1, usize::from);
-        self.engine_threads.unwrap_or_else(|| (cores() / 3).clamp(1, ShardId::COUNT))
+        self.engine_threads.unwrap_or_else(|| default_engine_threads(cores()))
     }
 
     /// Whether the node may rely on leases. By default only a machine that is known to have no
@@ -608,9 +608,19 @@ impl Config {
     }
 }
 
+/// A third, to the nearest. Rounded down, it left eight cores two threads, which a server's load can fill.
+fn default_engine_threads(cores: usize) -> usize {
+    ((cores + 1) / 3).clamp(1, ShardId::COUNT)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn eight_cores_allow_a_third_engine_thread() {
+        assert_eq!([1, 4, 6, 8, 16, 64].map(default_engine_threads), [1, 1, 2, 3, 5, 9]);
+    }
 
     const MINIMAL: &str = r#"
         cluster = "mail"

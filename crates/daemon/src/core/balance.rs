@@ -296,6 +296,16 @@ mod tests {
     }
 
     #[test]
+    fn a_small_machine_takes_its_third_thread_only_while_two_are_full() {
+        let mut node = Node::new(3);
+        node.2 = 22;
+        for (each, threads) in [(15, 2), (28, 3), (15, 2)] {
+            node.run_with([0, each, each, each, each, each, each, each, each], true);
+            assert_eq!(node.counts().iter().filter(|&&it| it > 0).count(), threads, "{each}% each");
+        }
+    }
+
+    #[test]
     fn no_spare_core_is_taken_for_a_load_that_is_all_in_one_shard() {
         let mut node = Node::new(9);
         assert_eq!((node.run_with([0, 1, 1, 1, 50, 1, 1, 1, 1], true), node.counts()[0]), (0, 9));
