@@ -46,6 +46,23 @@ pub enum PathOp {
 }
 
 impl PathOp {
+    /// The path that it walks first.
+    pub(crate) const fn place(&self) -> Option<&Place> {
+        match self {
+            Self::Stat { place, .. }
+            | Self::Access { place, .. }
+            | Self::ReadLink(place)
+            | Self::Open { place, .. }
+            | Self::SetAttributes { place, .. }
+            | Self::MakeDirectory { place, .. }
+            | Self::Symlink { place, .. }
+            | Self::Remove { place, .. }
+            | Self::Link { from: place, .. }
+            | Self::Rename { from: place, .. } => Some(place),
+            Self::Locate { .. } => None,
+        }
+    }
+
     /// Whether it opens a file only to append to it, by a path that cannot come back out of a volume.
     pub(crate) fn may_be_provisional(&self) -> bool {
         const DECISIVE: i32 = libc::O_ACCMODE | libc::O_APPEND | libc::O_TRUNC | libc::O_EXCL;

@@ -14,7 +14,7 @@ use emberfs_types::{
 };
 
 use crate::walker::{Stop, Walker};
-use crate::{Dentries, Directories, PathOp};
+use crate::{Dentries, Directories, PathOp, Place};
 
 /// An engine, as far as it can answer a walk without queueing a call. No method waits.
 pub trait Shortcut {
@@ -101,6 +101,8 @@ pub struct Walk {
     future: Steps,
     /// The call again, if it may be provisional and has not been tried so.
     untried: Option<Box<PathOp>>,
+    /// Its first path, until it has begun.
+    place: Option<Place>,
     walker: Arc<Walker>,
     steps: Vec<(FileId, Op)>,
     /// The caller's credentials are lent to each call in turn.
@@ -120,6 +122,7 @@ impl Walk {
         let walker = Arc::new(Walker::new(rights, dentries, directories));
         let untried = (op.may_be_provisional() && !caller.defers).then(|| op.clone().into());
         Self {
+            place: op.place().cloned(),
             future: start(walker.clone(), op),
             untried,
             walker,
@@ -169,7 +172,12 @@ impl Walk {
     ) -> Progress {
         if self.caller.began.is_none() {
             self.caller.defers = self.caller.defers && engine.may_defer(self.caller.process);
-            self.walker.state().dentries.begin(&self.caller, engine.dentry_generation());
+            let generation = engine.dentry_generation();
+            self.walker.state().dentries.begin(
+                &self.caller,
+                generation,
+                self.place.take().as_ref(),
+            );
         }
         if let Some(op) =
             self.untried.take().filter(|_| !must_queue && engine.opens_provisionally())

@@ -147,7 +147,7 @@ impl Server {
     /// Has a job begin once the engine has been given all else that has been gathered. Its answers and
     /// cache entries then take in every write that has returned (R9).
     pub(crate) fn queue_job(&mut self, id: ChannelId, slot: Slot, job: Job) {
-        let call = self.expect(Awaited::Path(id, slot, job));
+        let call = self.expect(Awaited::Path(id, slot, job.into()));
         self.outputs.push(Output::Walk(call));
     }
 
@@ -164,7 +164,7 @@ impl Server {
         &mut self,
         id: ChannelId,
         slot: Slot,
-        mut job: Job,
+        mut job: Box<Job>,
         answer: Option<Answer>,
         engine: &mut dyn Engine,
     ) {
