@@ -130,6 +130,7 @@ impl Server {
         }
         self.polling.rest_at = now + REST_EVERY;
         self.sweep();
+        self.note_stale_intents();
         let mut awake = std::mem::take(&mut self.polling.awake);
         let tokens_last = if awake.len() > POLLED_MAX { LINGER } else { TOKENS_LAST };
         awake.retain(|&id| {
@@ -145,7 +146,9 @@ impl Server {
             if now - channel.used < LINGER {
                 return true;
             }
-            channel.trim_intents(&self.open_files.loggers);
+            if channel.has_stale_intents || channel.log.receiver.is_closing() {
+                channel.trim_intents(&self.open_files.loggers);
+            }
             (channel.may_log() && now - channel.changed < tokens_last) || !channel.go_idle()
         });
         self.polling.awake.append(&mut awake);

@@ -144,6 +144,7 @@ impl Server {
             // logged under this id would be lost, so the token is revoked before the process has it.
             None | Some(Entry { state: State::Closed(_), .. }) => {
                 self.channel(id).log.receiver.revoke();
+                self.channel(id).has_stale_intents = true;
             }
             Some(entry) => {
                 // The library closes a channel before it opens the next.
@@ -160,6 +161,15 @@ impl Server {
         channel.changed = self.now;
         channel.intend_writes(file, token, &self.open_files.loggers);
         token
+    }
+
+    /// Marks the channels whose intent files are worth trimming, which takes a search for each file that they name.
+    pub(crate) fn note_stale_intents(&mut self) {
+        for process in self.open_files.former_loggers.drain(..) {
+            for id in self.by_process.get(&process).into_iter().flatten() {
+                self.channels.get_mut(id).expect("it is listed").has_stale_intents = true;
+            }
+        }
     }
 
     fn has_many_loggers(&self, process: ProcessId, file: FileId) -> bool {
@@ -258,6 +268,7 @@ impl Channel {
         let Log { receiver, intents } = &mut self.log;
         if let Some(intents) = intents.get().filter(|_| receiver.has_settled_writes()) {
             intents.retain(|file| !receiver.is_closing() && loggers.includes(file, self.process));
+            self.has_stale_intents = false;
         }
     }
 }
