@@ -7,13 +7,14 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use emberfs_cache::{Batch, Identity, Source};
 use emberfs_shm::{FileCall, READ_MAX, Slot};
-use emberfs_types::{Caller, Cookie, LockMode, Op, Reply};
+use emberfs_types::{Caller, Cookie, LockMode, Op, Reply, W_OK};
 
 use crate::Server;
 use crate::channel::ChannelId;
 use crate::credentials::Credentials;
 use crate::files::{FileRequest, checked};
 use crate::listings::{encode_listing, list};
+use crate::open_files::Entry;
 use crate::paths::Job;
 
 /// A process gets entries with so many replies after its last cache miss. That is more than a run of
@@ -113,13 +114,17 @@ impl Server {
         page: (&[u8], bool),
         source: &mut dyn Source,
     ) {
-        let FileRequest { channel: id, slot, file, call, since, .. } = request;
+        let FileRequest { channel: id, slot, file, open, call, since } = request;
         let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
         let is_miss =
             matches!(call, FileCall::Stat | FileCall::Read { .. } | FileCall::List { .. });
         // A process looks at a file after it has locked it, and not after it has unlocked it.
         let is_unlock = matches!(call, FileCall::Lock { mode, .. } | FileCall::Flock { mode, .. } if mode == LockMode::Unlocked);
-        if !channel.demand.note_reply(is_miss) || is_unlock {
+        let only_appends = |it: &mut Entry| it.appends && it.open.access == W_OK;
+        if !channel.demand.note_reply(is_miss)
+            || is_unlock
+            || (!is_miss && self.open_files.get(channel.process, open).is_some_and(only_appends))
+        {
             return;
         }
         let caller = checked(channel.process);

@@ -254,7 +254,8 @@ impl Server {
         {
             self.release(process, file, handle);
         }
-        if outcome != Outcome::Declined {
+        // A process that only appends to a file does not look at it, or at its path.
+        if outcome != Outcome::Declined && !is_for_appending(job.open_flags) {
             self.attach_for_path((id, slot), &job, engine.source());
         }
         self.reply(id, slot, &outcome, &[]);
