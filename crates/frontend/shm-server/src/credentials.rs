@@ -12,6 +12,7 @@
 //! A [plain](Identity::is_plain) process cannot change its groups or capabilities while it stays in
 //! our user namespace. So its reading is renewed by a look at that namespace, its root and its mounts.
 //! That is so even after a hint, which Dovecot gives in each delivery by a `setuid` that changes nothing.
+//! The renewer takes that look too, for a process that calls every few milliseconds.
 //!
 //! A channel must also not *gain* a privilege through `exec`. So a full reading counts only for the
 //! channels whose [`ExecCookie`] the process still has.
@@ -199,6 +200,26 @@ impl ProcFiles {
     }
 }
 
+/// All that can change for a plain process while its ids stay the same.
+struct Surroundings {
+    pid: u32,
+    pidfd: Arc<OwnedFd>,
+    tenant: Tenant,
+    table: Arc<MountTable>,
+    view: Arc<View>,
+}
+
+impl Surroundings {
+    /// The root is looked at too, since a privileged process can share it and change it.
+    fn are_unchanged(&self, host: &mut Host) -> bool {
+        // The namespace is read from the pidfd, and so shows that the pid meant this process before.
+        FileLocation::of(CWD, format!("/proc/{}/root", self.pid)) == Ok(self.table.root)
+            && sys::user_namespace(self.pidfd.as_fd())
+                .is_ok_and(|it| FileLocation::of(it, c"").ok() == host.user_namespace)
+            && self.table.view(self.tenant, host).as_ref() == Some(&self.view)
+    }
+}
+
 /// Finds out who a process is.
 pub struct Authenticator {
     process: ProcessId,
@@ -307,7 +328,7 @@ impl Authenticator {
                 read.ok_or(Outcome::Declined)?.map(|()| 0)?
             }
         };
-        self.pace.calls = self.pace.calls.saturating_add(1);
+        self.pace.note_call(now);
         let Probed { identity: Identity { ids, groups, permitted, effective }, umask, .. } =
             &self.probed[index];
         let (uid, gid) = (ids[FS_UID], ids[FS_GID]);
@@ -330,20 +351,27 @@ impl Authenticator {
         })
     }
 
-    /// Extends the last reading, if that showed a plain process and nothing has changed around it. Its
-    /// root is looked at too, since a privileged process can share it and change it.
+    /// Extends the last reading, if that showed a plain process and nothing has changed around it.
     fn renew(&mut self, index: usize, now: Instant, host: &mut Host) -> bool {
-        let (Some((table, view)), 0) = (&self.view, index) else { return false };
-        // The namespace is read from the pidfd, and so shows that the pid meant this process before.
-        let is_same = self.probed[0].identity.is_plain()
-            && FileLocation::of(CWD, format!("/proc/{}/root", self.process.pid)) == Ok(table.root)
-            && sys::user_namespace(self.pidfd.as_fd())
-                .is_ok_and(|it| FileLocation::of(it, c"").ok() == host.user_namespace)
-            && table.view(self.tenant, host).as_ref() == Some(view);
+        let is_same = index == 0 && self.surroundings().is_some_and(|it| it.are_unchanged(host));
         if is_same {
+            self.pace.note_look(now);
             self.probed[0].until = now + RECHECK_AFTER;
         }
         is_same
+    }
+
+    /// What the last reading rests on, if that showed a plain process.
+    fn surroundings(&self) -> Option<Surroundings> {
+        self.probed.first().filter(|it| it.identity.is_plain())?;
+        let (table, view) = self.view.clone()?;
+        Some(Surroundings {
+            pid: self.process.pid,
+            pidfd: self.pidfd(),
+            tenant: self.tenant,
+            table,
+            view,
+        })
     }
 
     /// Reads `/proc`, and moves the credentials that the process has now to the front.

@@ -69,7 +69,7 @@ impl Server {
         let mut authenticator = channel.authenticator.lock();
         let mut credentials = authenticator.check(id, (call, hints), self.now, &mut self.host)?;
         if let Some(subscription) = channel.authenticator.subscribe(&mut authenticator) {
-            self.renewer.add(subscription);
+            self.node.renewers.add(subscription);
         }
         // Dovecot calls `access` in each delivery, while only its effective user is the mailbox's.
         if matches!(call, PathCall::Access { effective: false, .. }) && credentials.is_really_root {

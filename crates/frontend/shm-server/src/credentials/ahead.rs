@@ -1,36 +1,64 @@
-//! Repeats a full reading ahead of its expiry, for the [renewer](crate::renewer).
+//! Extends a reading ahead of its expiry, for the [renewer](crate::renewer): by repeating it, or for a plain process
+//! by a look at its surroundings.
 //!
 //! The authenticator is not locked while `/proc` is read, so no call waits for that.
 
 use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use emberfs_shm::{ExecCookie, RECHECK_AFTER, now};
 use emberfs_types::Instant;
 
-use super::{Authenticator, Host, Identity, Probed, SharedAuthenticator};
+use super::{Authenticator, Host, Identity, Probed, SharedAuthenticator, Surroundings};
 use crate::views::{FileLocation, MountTable, View};
 
 /// A process is busy if it has made so many calls under one reading, and goes on as that expires.
 const CALLS_MIN: u32 = 3;
 
+/// A renewer looks at a plain process whether or not that calls, which pays only if it calls in nearly every reading. So each
+/// call earns this much time of such looks, unless it is close behind the last that did.
+const EARNED: Duration = Duration::from_millis(8);
+const CLOSE_BEHIND: Duration = Duration::from_millis(5);
+/// The looks begin once half of this has been saved up.
+const SAVED_MAX: Duration = Duration::from_millis(60);
+
 /// How a process has been using its readings.
 #[derive(Default)]
 pub(super) struct Pace {
     /// The calls since the last full reading.
-    pub calls: u32,
+    calls: u32,
+    /// Whether its full readings are worth repeating.
     is_busy: bool,
+    /// When a call last earned looks, and until when they are earned.
+    earned_at: Instant,
+    looks_until: Instant,
+    wants_subscription: bool,
     /// Lives as long as the process's subscription.
     subscribed: Weak<()>,
 }
 
 impl Pace {
+    pub fn note_call(&mut self, now: Instant) {
+        self.calls = self.calls.saturating_add(1);
+        if now - self.earned_at >= CLOSE_BEHIND {
+            self.earned_at = now;
+            self.looks_until = now + (self.looks_until - now + EARNED).min(SAVED_MAX);
+        }
+    }
+
     /// Notes that a call needs a full reading in place of `last`.
     pub fn note_reading(&mut self, last: Option<&Probed>, now: Instant) {
         let has_just_expired =
             |it: &Probed| (it.umask_until..it.umask_until + RECHECK_AFTER).contains(&now);
         self.is_busy =
             std::mem::take(&mut self.calls) >= CALLS_MIN && last.is_some_and(has_just_expired);
+        self.wants_subscription = self.is_busy;
+    }
+
+    /// Notes that a call has had to take a look itself.
+    pub fn note_look(&mut self, now: Instant) {
+        self.wants_subscription = self.looks_until - now > SAVED_MAX / 2;
     }
 }
 
@@ -53,8 +81,8 @@ struct Reading {
 impl SharedAuthenticator {
     /// A subscription, if the process is busy and has none. `locked` is this authenticator.
     pub fn subscribe(&self, locked: &mut Authenticator) -> Option<Subscription> {
-        let Pace { is_busy, subscribed, .. } = &mut locked.pace;
-        (std::mem::take(is_busy) && subscribed.strong_count() == 0).then(|| {
+        let Pace { wants_subscription, subscribed, .. } = &mut locked.pace;
+        (std::mem::take(wants_subscription) && subscribed.strong_count() == 0).then(|| {
             let token = Arc::new(());
             *subscribed = Arc::downgrade(&token);
             Subscription { authenticator: Arc::downgrade(&self.0), _token: token }
@@ -63,15 +91,55 @@ impl SharedAuthenticator {
 }
 
 impl Subscription {
-    /// Extends the process's reading if that expires by `due`. `None` ends the subscription, because the
-    /// process is idle or gone, or something has changed.
-    pub fn renew(&self, due: Instant, host: &mut Host) -> Option<()> {
+    /// Extends the process's reading if that expires by `due`, and gives its expiry. `None` ends the subscription,
+    /// because the process is idle or gone, or something has changed.
+    pub fn renew(&self, due: Instant, host: &mut Host) -> Option<Instant> {
         let shared = SharedAuthenticator(self.authenticator.upgrade()?);
-        if shared.lock().probed.first()?.umask_until > due {
-            return Some(());
+        let locked = shared.lock();
+        let (last, is_busy) = (locked.probed.first()?, locked.pace.is_busy);
+        let until = if is_busy { last.umask_until } else { last.until };
+        drop(locked);
+        if until > due {
+            return Some(until);
+        } else if !is_busy {
+            let look = Look::take(&shared, host)?;
+            return look.extend(&mut shared.lock());
         }
-        let reading = Reading::take(&shared, host)?;
-        reading.extend(&mut shared.lock())
+        let until = Reading::take(&shared, host).and_then(|it| it.extend(&mut shared.lock()));
+        shared.lock().pace.is_busy = until.is_some();
+        until
+    }
+}
+
+/// A look that has found a plain process's surroundings unchanged.
+struct Look {
+    began: Instant,
+    /// The expiry of the reading that it extends. A hint or another reading changes it.
+    extends: Instant,
+    seen: Surroundings,
+}
+
+impl Look {
+    fn take(shared: &SharedAuthenticator, host: &mut Host) -> Option<Self> {
+        let (began, locked) = (now(), shared.lock());
+        (began < locked.pace.looks_until).then_some(())?;
+        let extends = Some(locked.probed.first()?.until).filter(|&it| it != Instant::default())?;
+        let seen = locked.surroundings()?;
+        drop(locked);
+        seen.are_unchanged(host).then_some(Self { began, extends, seen })
+    }
+
+    /// Extends the reading, if that is still the one in force.
+    fn extend(self, authenticator: &mut Authenticator) -> Option<Instant> {
+        let Surroundings { table, view, .. } = authenticator.surroundings()?;
+        let until = &mut authenticator.probed[0].until;
+        let is_same = *until == self.extends
+            && Arc::ptr_eq(&table, &self.seen.table)
+            && view == self.seen.view;
+        is_same.then(|| {
+            *until = self.began + RECHECK_AFTER;
+            *until
+        })
     }
 }
 
@@ -95,7 +163,7 @@ impl Reading {
     }
 
     /// Extends the reading that this one repeats, if that is still in force and the two agree.
-    fn extend(self, authenticator: &mut Authenticator) -> Option<()> {
+    fn extend(self, authenticator: &mut Authenticator) -> Option<Instant> {
         let ((table, view), last) =
             (authenticator.view.as_ref()?, authenticator.probed.first_mut()?);
         let is_same = last.umask_until == self.repeats
@@ -104,14 +172,15 @@ impl Reading {
             && (&last.identity, last.umask) == (&self.status.0, self.status.1)
             && last.channels == self.channels;
         let until = self.began + RECHECK_AFTER;
-        is_same.then(|| (last.until, last.umask_until) = (until, until))
+        is_same.then_some(())?;
+        (last.until, last.umask_until) = (until, until);
+        Some(until)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::path::Path;
-    use std::time::Duration;
 
     use emberfs_host::Processes;
     use emberfs_shm::{Hints, PathCall};
@@ -198,6 +267,63 @@ mod tests {
             let mut reading = rig.read().unwrap();
             change(&mut rig, &mut reading);
             assert!(reading.extend(&mut rig.shared.lock()).is_none());
+        }
+    }
+
+    /// A rig whose last reading is made to show a plain process that keeps calling.
+    fn plain() -> Rig {
+        let mut rig = Rig::new();
+        rig.call(0, 0);
+        let mut locked = rig.shared.lock();
+        locked.pace.looks_until = Instant::NEVER;
+        let identity = &mut locked.probed[0].identity;
+        (identity.ids, identity.permitted) = ([7; 8], rustix::thread::CapabilitySet::empty());
+        drop(locked);
+        rig
+    }
+
+    #[test]
+    fn a_plain_process_is_subscribed_only_if_it_calls_in_every_reading() {
+        let is_subscribed = |gaps: &[u64]| {
+            let (mut pace, mut at) = (Pace::default(), Instant::default());
+            gaps.iter().cycle().take(1000).any(|&gap| {
+                at = at + Duration::from_millis(gap);
+                pace.note_look(at);
+                pace.note_call(at);
+                pace.wants_subscription
+            })
+        };
+        assert!(is_subscribed(&[1]) && is_subscribed(&[6]));
+        assert!(!is_subscribed(&[12]) && !is_subscribed(&[1, 1, 1, 30]));
+    }
+
+    #[test]
+    fn a_look_counts_from_before_it_began_extends_no_umask_and_ends_with_the_calls() {
+        let Rig { shared, mut host } = plain();
+        let umask_until = shared.lock().probed[0].umask_until;
+        let (before, look, after) = (now(), Look::take(&shared, &mut host).unwrap(), now());
+        let until = look.extend(&mut shared.lock()).unwrap();
+        assert!((before + RECHECK_AFTER..after + RECHECK_AFTER).contains(&until));
+        assert_eq!(shared.lock().probed[0].until, until);
+        assert_eq!(shared.lock().probed[0].umask_until, umask_until);
+        shared.lock().pace.looks_until = now();
+        assert!(Look::take(&shared, &mut host).is_none());
+    }
+
+    #[test]
+    fn a_look_extends_nothing_after_a_hint_or_for_a_process_that_is_not_plain() {
+        let changes: [fn(&mut Authenticator); 4] = [
+            |it| it.probed[0].until = Instant::default(),
+            |it| it.probed[0].identity.ids[1] = 0,
+            |it| it.probed.clear(),
+            |it| it.view = None,
+        ];
+        for change in changes {
+            let Rig { shared, mut host } = plain();
+            let look = Look::take(&shared, &mut host).unwrap();
+            change(&mut shared.lock());
+            assert!(look.extend(&mut shared.lock()).is_none());
+            assert!(Look::take(&shared, &mut host).is_none());
         }
     }
 }
