@@ -62,6 +62,7 @@ mod sys;
 mod table;
 mod threads;
 mod turns;
+mod umask;
 mod upgrade;
 mod watching;
 

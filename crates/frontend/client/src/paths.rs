@@ -180,7 +180,13 @@ impl<'a> MountPath<'a> {
         call: PathCall,
         second: &[u8],
     ) -> Option<Reply<'c>> {
-        let request = Request::Path { start: self.start, call, hints: settings::hints() };
+        let mut hints = settings::hints();
+        // Only a program that is opening a file is sure to be allowed to open another.
+        let creates = matches!(call, PathCall::Open { flags, .. } if flags & libc::O_CREAT != 0);
+        if hints.umask.is_none() && creates && !settings::may_change_unseen() {
+            hints.umask = crate::umask::recent(hints.version);
+        }
+        let request = Request::Path { start: self.start, call, hints };
         // A write must be able to return without the node, so its guard is made with the open.
         if request.mutates()
             || matches!(call, PathCall::Open { flags, .. } if flags & libc::O_ACCMODE != libc::O_RDONLY)
