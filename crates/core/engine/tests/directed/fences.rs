@@ -655,6 +655,18 @@ fn no_write_to_a_file_is_logged_while_another_node_has_it_open() {
 }
 
 #[test]
+fn a_revoked_permit_gives_an_output_so_that_its_turn_withdraws_it() {
+    let mut rig = Rig::new();
+    let writer = rig.create(A);
+    rig.run(SHORT);
+    assert!(rig.has_permit(A) && rig.stopped_logging.is_empty());
+    rig.call(Open { file: FileId::ROOT, ..writer }, Op::Admin(emberfs_types::AdminOp::Settle))
+        .unwrap();
+    assert!(!rig.has_permit(A));
+    assert_eq!(rig.stopped_logging, [A]);
+}
+
+#[test]
 fn a_process_that_has_lost_a_write_must_wait_for_its_first_after_an_open() {
     let mut rig = Rig::new();
     let writer = rig.create(A);

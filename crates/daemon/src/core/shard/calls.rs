@@ -137,6 +137,10 @@ impl Shard {
     pub(super) fn admit_library_calls(&mut self) -> bool {
         let mut had_any = false;
         while let Some(output) = self.library.poll() {
+            self.has_only_looked &= matches!(
+                output,
+                Output::Walk(_) | Output::Wake(_) | Output::Call(_, Call { op: Op::Release, .. })
+            );
             had_any |= matches!(
                 output,
                 Output::Call(..)

@@ -129,6 +129,8 @@ pub struct Shard {
     is_polling: bool,
     /// Whether the library has had calls since the last whole turn, other than a few polls.
     has_traffic: bool,
+    /// Whether this turn has had only walks that were answered directly, and closes. Those change no permit.
+    has_only_looked: bool,
     /// Whether the engine may have work for idle moments.
     is_untidy: bool,
     is_asleep: bool,
@@ -217,6 +219,7 @@ impl Shard {
             tend_at: Instant::default(),
             is_polling: false,
             has_traffic: false,
+            has_only_looked: false,
             is_untidy: false,
             is_asleep: false,
             is_stopping: false,
@@ -355,6 +358,8 @@ impl Shard {
 
     fn hand_in(&mut self, poller: &mut Poller) -> Result<(), Error> {
         let mut has_traffic = std::mem::take(&mut self.has_traffic);
+        self.has_only_looked =
+            self.messages.is_empty() && self.inputs.is_empty() && self.now < self.deadline;
         self.report_flush()?;
         self.admit_library_calls();
 
@@ -451,8 +456,11 @@ impl Shard {
         self.finish_syncs();
         self.tend_mount();
         self.deadline = self.deadline.min(self.engine.share_deadline()).min(self.tend_at);
-        self.library.turn(|volume| self.engine.permit(volume));
-        self.engine.handle_permits_published();
+        if !self.has_only_looked || self.library.lacks_permit() {
+            self.library.refresh_permits(|volume| self.engine.permit(volume));
+            self.engine.handle_permits_published();
+        }
+        self.library.turn();
         for job in self.jobs.drain(..) {
             self.common.store.submit(job);
         }
@@ -478,6 +486,7 @@ impl Shard {
         let mut was_called = false;
         loop {
             while let Some(output) = self.engine.poll() {
+                self.has_only_looked &= matches!(output, Output::Answer(..));
                 match output {
                     Output::Answer(id, answer) => was_called |= self.answer(id, answer),
                     Output::Forward(id, call, role) => was_called |= self.forward(id, *call, role),
@@ -566,6 +575,7 @@ impl Shard {
         let mark = self.engine.journal_mut().flushed().map_err(Error::Flush)?;
         let is_news = std::mem::replace(&mut self.flushed, mark) != mark;
         if is_news {
+            self.has_only_looked = false;
             self.engine.handle_event(Event::Flushed(mark));
         }
         Ok(is_news)

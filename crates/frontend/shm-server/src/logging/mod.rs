@@ -37,11 +37,13 @@ const APPENDERS_MAX: usize = 5;
 pub struct Revocations(Vec<(VolumeId, u64)>);
 
 impl Server {
+    /// Whether a process needs a permit that it cannot see yet.
+    pub const fn lacks_permit(&self) -> bool {
+        self.permits.is_lacking()
+    }
+
     /// Publishes the engine's permits.
-    pub(crate) fn refresh_permits(
-        &mut self,
-        permit: impl Fn(VolumeId) -> Option<(Epoch, Instant)>,
-    ) {
+    pub fn refresh_permits(&mut self, permit: impl Fn(VolumeId) -> Option<(Epoch, Instant)>) {
         let revoked = self.permits.refresh(&self.control, self.now, permit);
         if !revoked.is_empty() {
             for id in &self.polling.awake {

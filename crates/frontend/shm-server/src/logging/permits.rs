@@ -1,7 +1,7 @@
 //! Publishes the engine's permits on the control page, for the volumes that are being written.
 //!
-//! This runs in every turn, because the engine assumes that a permit which it revokes in one turn
-//! is withdrawn by the next.
+//! This runs in every turn that could have changed one, because the engine assumes that a permit which it
+//! revokes in one turn is withdrawn by the next.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +22,8 @@ struct Shown {
 pub struct Permits {
     /// By [`ControlPage::place`].
     shown: BTreeMap<usize, Shown>,
+    /// Whether one that is missing or has expired has been wanted since the last refresh.
+    is_lacking: bool,
 }
 
 impl Permits {
@@ -34,7 +36,12 @@ impl Permits {
         });
         if shown.volume == volume {
             shown.wanted = now;
+            self.is_lacking |= shown.permit.is_none_or(|(_, until)| until <= now);
         }
+    }
+
+    pub(super) const fn is_lacking(&self) -> bool {
+        self.is_lacking
     }
 
     /// Whether a volume's permit is on the control page.
@@ -52,6 +59,7 @@ impl Permits {
         permit: impl Fn(VolumeId) -> Option<(Epoch, Instant)>,
     ) -> Vec<VolumeId> {
         let mut revoked = Vec::new();
+        self.is_lacking = false;
         self.shown.retain(|_, shown| {
             let kept = now - shown.wanted < KEPT_FOR;
             let permit = permit(shown.volume).filter(|_| kept);
