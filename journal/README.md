@@ -14,7 +14,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [The tail of a commit on disk](disk-tail.md)
 - [Commits go ahead of walks and reads](commits-go-first.md)
 - [Two polling threads, and more only in a burst](two-polling-threads.md)
-- [Cutting the engine's work for each call](work-per-call.md)
+- [Cutting the engine's work for each call](work-per-call.md), and [a further tenth](cheaper-calls.md)
 - [Callers poll only near a commit's expected end](polling-near-the-end.md)
 - [Background work in the tail of a commit](background-io.md)
 - [Background threads in the tail of a commit](background-threads.md)

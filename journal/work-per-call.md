@@ -47,7 +47,7 @@ Someone else attacked the change with reloads under load, and found no caller le
 | tried | gain | |
 | --- | --- | --- |
 | No cache entries for the directories high on a path, or around a file that is only appended to | 1% of the turns' time | Dropped |
-| The library reads an unknown umask, so a create needs no full reading of `/proc` | 1 to 5% when saturated. It ends a quarter of the long turns, but p99s of 807 and 925 became 787 and 1,005. | Dropped, since Dovecot sets its umask anyway: [the patch](umask-in-the-library.patch) |
+| The library reads an unknown umask, so a create needs no full reading of `/proc` | 1 to 5% when saturated. It ends a quarter of the long turns, but p99s of 807 and 925 became 787 and 1,005. | Dropped, since Dovecot sets its umask anyway: it was [taken later](cheaper-calls.md) |
 | No renewal of credentials, and no umask | 12% when saturated | Only a bound, since it breaks R16. A helper thread would cost a wake-up for each renewal, which is as much as the renewal. |
 | Changes of names are deferred too | None | Once begun, such a turn is as long. |
 | No deferred call begins for 60 µs after a flush | None beyond noise | |
