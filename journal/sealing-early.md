@@ -36,7 +36,7 @@ In the last column the winner streams its no-op record at once to a voter whose 
 [sealing-early.patch](sealing-early.patch) has it. Among close sites it gains 1 ms, and one test fails with it: in `a_logged_write_that_has_been_given_up_does_not_turn_up_when_there_is_room` the replicas' journals fill 17 records before the primary's.
 We think that a replica writes its metadata once more, but did not confirm it.
 
-With the patch, seed 39 of `changes_of_unknown_outcome_hold_up_no_call_once_there_is_a_primary` failed too. That is the simulator's fault, and any change of timing can show it: a slow closer may rest for 24 s after an error, and a run waits only 20 s for its processes to end.
+With the patch, seed 39 of `changes_of_unknown_outcome_hold_up_no_call_once_there_is_a_primary` failed too. That is the simulator's fault, and any change of timing can show it: a slow closer may rest for 24 s after an error, and a run waited only 20 s for its processes to end. It now waits until a second after such a rest.
 
 ## An attack
 

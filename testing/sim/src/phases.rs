@@ -15,6 +15,9 @@ use crate::{Path, Scenario};
 /// How long anything may take once the faults are over: a few leases' terms.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// How long a slow closer may take to close its files once it has rested.
+const AFTER_REST: Duration = Duration::from_secs(1);
+
 /// How long the planners may take over their rebuilds. They pass over a node for 30 s after a failure.
 const REBUILD_TIMEOUT: Duration = Duration::from_mins(1);
 
@@ -159,11 +162,24 @@ impl World {
         self.let_programs_go_on();
         self.is_hiring = false;
         self.processes.values_mut().for_each(|process| process.client.finish());
-        self.wait_until("every call is answered", |world| {
+        self.await_last_calls()
+    }
+
+    /// A slow closer's own rest can outlast the usual limit. All must then be over just after that rest.
+    fn await_last_calls(&mut self) -> Result<(), Failure> {
+        let is_over = |world: &mut Self| {
             world.processes.is_empty()
                 && world.programs.have_ended()
                 && world.machines.iter().all(|it| it.kernel.is_idle())
-        })
+        };
+        let mut limit = PROGRESS_TIMEOUT;
+        loop {
+            let waited = self.wait_up_to(limit, "every call is answered", is_over);
+            limit = (self.rests_until + AFTER_REST).saturating_sub(self.now());
+            if waited.is_ok() || limit.is_zero() {
+                return waited;
+            }
+        }
     }
 
     /// Waits until the planners have replaced every thin copy, and a node that is gone if there is another.

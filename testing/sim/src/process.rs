@@ -173,6 +173,9 @@ impl World {
         let process = self.process_mut(writer);
         if let Some((rest, step)) = process.client.next_step() {
             (process.step, process.began) = (Some(step), None);
+            if lingers {
+                self.rests_until = self.rests_until.max(self.now() + rest + pause);
+            }
             return self.queue.after(rest + pause, Event::Step(writer));
         }
         let (node, id, duty) = (process.node(), process.id(), process.duty);
