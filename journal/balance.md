@@ -50,8 +50,12 @@ These are from `tests/placement.rs`, with eight volumes for each node, whose siz
 
 Neither moves anything from one group to another, which probably explains what remains at 1,200 nodes.
 
-## Load only on request
+## A second rebalance
 
-At first `rebalance` always weighed load. In one of two runs of the suite, a second `rebalance` under load then did not say that the volumes were even, so a script that repeats it until it does might never end.
-We did not trace that run. A volume that has just moved has only a short record of calls at its new primary, which would explain it. Load now counts only with `--by-load`.
-Making it the default needs a measure that follows a volume when it moves.
+In one of two runs of the suite, a second `rebalance` under load did not say that the volumes were even, so a script that repeats it might never end. For a while load counted only on request. Reading the code showed two causes.
+
+- A new primary gave the rate of its first seconds, with the backlog of the handover in it. It now gives none until it has led for five minutes, and a node with such a volume takes part in no swap.
+  Passing the rate on with the handover would need a new message, and a takeover would still lose it.
+- A swap turns a primary's copy into a replica, which the search by bytes may then move. The two searches now alternate until neither changes anything.
+
+`tests/placement.rs` has both. A load that drifts across the threshold between two runs still causes a swap, as it should.

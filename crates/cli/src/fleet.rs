@@ -25,6 +25,8 @@ use crate::survey::Survey;
 use crate::{cordon, node_id, print};
 
 const POLL: Duration = Duration::from_millis(250);
+/// How long `rebalance` waits for a volume to have a primary.
+const TAKEOVER_MAX: Duration = Duration::from_secs(20);
 const SURVEY_EVERY: Duration = Duration::from_secs(2);
 /// How often a drain asks whether its volumes have primaries. A takeover is shorter.
 const CHECK_EVERY: Duration = Duration::from_secs(10);
@@ -92,11 +94,6 @@ struct Subject {
 
 #[derive(Args)]
 pub struct Rebalance {
-    // This evens out the nodes' calls too. It is off because a volume that has just moved has no steady load yet, so a
-    // second run would move more. Give it once, on a fleet that has been at rest (`journal/balance.md`).
-    /// Also swap busy volumes for quiet ones, by their recent calls
-    #[arg(long)]
-    by_load: bool,
     /// The mount of any node that is up [default: this server's mount]
     mount: Option<PathBuf>,
     /// Show what would be moved, and change nothing
@@ -334,11 +331,31 @@ fn follow_moves(cluster: &Cluster, node: NodeId, mut held: Vec<Placement>) -> Re
     Ok(())
 }
 
+/// A survey in which every volume is served. Any other would be taken for empty, and for having no thin copy.
+fn survey_of_all(cluster: &Cluster, members: &[Member], volumes: &[Placement]) -> Result<Survey> {
+    let began = Instant::now();
+    loop {
+        let survey = Survey::take(&cluster.config, members)?;
+        let served = survey.served();
+        let is_unserved = |it: &&Placement| !it.is_removed() && !served.contains_key(&it.volume);
+        let Some(Placement { path, .. }) = volumes.iter().find(is_unserved) else {
+            return Ok(survey);
+        };
+        ensure!(
+            began.elapsed() < TAKEOVER_MAX,
+            "no node reports that it serves {path}, so its size is unknown: see `emberfs status --cluster`"
+        );
+        thread::sleep(POLL);
+    }
+}
+
 fn weights(survey: &Survey) -> Weights {
     let traffic = survey.answers().flat_map(|(_, summary)| &summary.traffic);
     let spaces = survey.served().into_iter();
     Weights {
-        calls: traffic.map(|(&volume, it)| (volume, it.recent_calls_per_second)).collect(),
+        calls: traffic
+            .filter_map(|(&volume, it)| Some((volume, it.recent_calls_per_second?)))
+            .collect(),
         bytes: spaces
             .filter_map(|(volume, (_, space))| Some((volume, space?.used.bytes)))
             .collect(),
@@ -351,7 +368,7 @@ impl Rebalance {
         let cluster = Cluster::behind(&or_only_mount(self.mount.as_deref())?)?;
         let volumes = cluster.volumes()?;
         let mut members = cluster.members()?;
-        let survey = Survey::take(&cluster.config, &members)?;
+        let survey = survey_of_all(&cluster, &members, &volumes)?;
         // The map names a thin copy in place of its seat's owner, so any plan would be wrong.
         let owners: BTreeSet<_> = survey.thin_seats().values().map(|seat| seat.owner).collect();
         ensure!(
@@ -363,10 +380,7 @@ impl Rebalance {
             // A straggler would only hand its volumes over again.
             member.is_cordoned |= matches!(survey.of(member.node), Some(Ok(it)) if it.straggler);
         }
-        let (fleet, mut weights) = (Fleet::new(&members), weights(&survey));
-        if !self.by_load {
-            weights.calls.clear();
-        }
+        let (fleet, weights) = (Fleet::new(&members), weights(&survey));
         let targets = emberfs_placement::rebalance(&fleet, &volumes, &weights);
         imbalance(&fleet).inspect(|it| eprintln!("emberfs: {it}"));
         if targets.is_empty() {

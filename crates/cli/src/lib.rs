@@ -150,7 +150,7 @@ enum Command {
     Keys(keys::Command),
     /// Run a node on this server; or list, cordon, drain or forget nodes
     Node(fleet::Node),
-    /// Spread the volumes evenly over the nodes, racks and sites, by their number and size
+    /// Spread the volumes evenly over the nodes, racks and sites, by their number, load and size
     Rebalance(fleet::Rebalance),
     /// Reload, restart or upgrade the servers in turn, from the administrator's machine
     ///

@@ -49,8 +49,8 @@ pub struct Traffic {
     pub read_bytes: u64,
     /// Bytes written.
     pub written_bytes: u64,
-    /// The mean rate of the last five to ten minutes.
-    pub recent_calls_per_second: u64,
+    /// The mean rate of the last five to ten minutes, once it has led for that long.
+    pub recent_calls_per_second: Option<u64>,
 }
 
 /// A directory that gives `EIO`, because a volume there is half made, half removed or missing.

@@ -70,7 +70,7 @@ const BYTES_STEPS: u64 = 32;
 /// What is known of the volumes and the disks. With nothing, all count the same.
 #[derive(Clone, Debug, Default)]
 pub struct Weights {
-    /// Each volume's calls a second.
+    /// Each volume's calls a second. A node that leads a volume which is left out takes part in no swap.
     pub calls: BTreeMap<VolumeId, u64>,
     /// Each volume's bytes.
     pub bytes: BTreeMap<VolumeId, u64>,
@@ -148,9 +148,11 @@ pub fn rebalance(fleet: &Fleet, placements: &[Placement], weights: &Weights) -> 
     let mut targets: Vec<_> =
         placements.iter().zip(primaries).map(|(now, to)| Target::led_by(fleet, now, to)).collect();
     let mut fill = Fill::new(fleet, weights, &targets);
-    // Each change corrects a fault of placement or narrows a gap in load, so this ends.
-    while targets.iter_mut().filter_map(|target| improve(fleet, target, &mut fill)).count() > 0 {}
-    spread_load(fleet, &mut targets, weights);
+    // Each change corrects a fault of placement or narrows a gap, so this ends. A swap makes a replica of a
+    // primary's copy, which may then be better off elsewhere.
+    while targets.iter_mut().filter_map(|target| improve(fleet, target, &mut fill)).count() > 0
+        || spread_load(fleet, &mut targets, weights)
+    {}
     let moves = targets.into_iter().zip(placements);
     moves.filter(|(target, now)| target.next_step(fleet, now).is_some()).map(|(to, _)| to).collect()
 }
@@ -203,14 +205,16 @@ fn improve(fleet: &Fleet, target: &mut Target, fill: &mut Fill) -> Option<()> {
 }
 
 /// Has busy nodes swap volumes with quieter ones. Both must have a copy of both volumes, so that nothing is copied.
-fn spread_load(fleet: &Fleet, targets: &mut [Target], weights: &Weights) {
+/// Returns whether any did.
+fn spread_load(fleet: &Fleet, targets: &mut [Target], weights: &Weights) -> bool {
     let calls: Vec<_> =
         targets.iter().map(|it| weights.calls.get(&it.volume).copied().unwrap_or(0)).collect();
     let mut led = BTreeMap::<NodeId, Vec<usize>>::new();
     for (at, target) in targets.iter().enumerate() {
         led.entry(target.copies[0]).or_default().push(at);
     }
-    led.retain(|&node, _| fleet.may_lead(node));
+    let is_known = |&at: &usize| weights.calls.contains_key(&targets[at].volume);
+    led.retain(|&node, led| fleet.may_lead(node) && led.iter().all(is_known));
     let load_of = |led: &[usize]| led.iter().map(|&at| calls[at]).sum::<u64>();
     let mut loads: BTreeMap<_, _> = led.iter().map(|(&node, led)| (node, load_of(led))).collect();
     let nodes: Vec<_> = led.keys().copied().collect();
@@ -242,5 +246,6 @@ fn spread_load(fleet: &Fleet, targets: &mut [Target], weights: &Weights) {
         Some(())
     };
     // Each swap lowers the sum of the squares of the loads, so this ends.
-    while nodes.iter().filter_map(&mut swap).count() > 0 {}
+    let rounds = std::iter::repeat_with(|| nodes.iter().filter_map(&mut swap).count());
+    rounds.take_while(|&swaps| swaps > 0).count() > 0
 }

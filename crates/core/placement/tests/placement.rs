@@ -351,6 +351,27 @@ fn busy_volumes_are_swapped_for_quiet_ones_without_copying_anything() {
 }
 
 #[test]
+fn a_second_rebalance_by_load_and_bytes_moves_nothing_before_or_after_the_new_primaries_know_their_load()
+ {
+    for (nodes, volumes) in [(6, 12), (6, 48), (12, 96), (30, 240)] {
+        let fleet = Fleet::new(&members(nodes, 2));
+        let mut placements = populate(&fleet, nodes, volumes);
+        let before = placements.clone();
+        let calls = before.iter().map(|it| (it.volume, 20 * skewed(it.volume))).collect();
+        let bytes = before.iter().zip(before.iter().rev());
+        let bytes = bytes.map(|(it, other)| (it.volume, skewed(other.volume) << 36)).collect();
+        let disks = fleet.active().map(|node| (node, 75 << 40)).collect();
+        let mut weights = Weights { calls, bytes, disks };
+        settle_with(&fleet, &mut placements, &weights);
+        assert_eq!(rebalance(&fleet, &placements, &weights), []);
+        for (old, _) in before.iter().zip(&placements).filter(|it| it.0.primary != it.1.primary) {
+            weights.calls.remove(&old.volume);
+        }
+        assert_eq!(rebalance(&fleet, &placements, &weights), []);
+    }
+}
+
+#[test]
 fn replicas_go_by_their_bytes_and_by_the_size_of_the_disks() {
     for (nodes, volumes) in [(12, 96), (1200, 9600)] {
         let fleet = Fleet::new(&members(nodes, 2));

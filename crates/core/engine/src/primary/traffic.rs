@@ -39,7 +39,8 @@ impl Meter {
 
     pub fn read(&self, now: Instant) -> Traffic {
         let (since, before) = self.marks[0];
-        let recent_calls_per_second = (self.total.calls - before) / (now - since).as_secs().max(1);
+        let (calls, span) = (self.total.calls - before, now - since);
+        let recent_calls_per_second = (span >= SPAN).then(|| calls / span.as_secs());
         Traffic { recent_calls_per_second, ..self.total }
     }
 }
@@ -51,14 +52,14 @@ impl super::Primary {
 }
 
 #[test]
-fn the_recent_rate_forgets_an_old_burst() {
+fn the_recent_rate_needs_a_whole_span_and_forgets_an_old_burst() {
     let at = |seconds| Instant(0) + Duration::from_secs(seconds);
     let mut meter = Meter::new(at(0));
     let mut call = |second, times| {
         (0..times).for_each(|_| meter.count(at(second), &Op::Sync, &Ok(Reply::Done)));
         meter.read(at(second + 1))
     };
-    assert_eq!(call(0, 9000).recent_calls_per_second, 9000);
+    assert_eq!(call(0, 9000).recent_calls_per_second, None);
     let last = (1..=2 * SPAN.as_secs()).map(|second| call(second, 10)).last().unwrap();
-    assert_eq!((last.recent_calls_per_second, last.fsyncs), (10, 15_000));
+    assert_eq!((last.recent_calls_per_second, last.fsyncs), (Some(10), 15_000));
 }
