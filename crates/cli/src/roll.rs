@@ -1,17 +1,18 @@
 //! `emberfs roll`: runs a command that restarts the node on each server in turn, through ssh.
 //!
 //! A reload or a reboot returns before the node has stopped, and `ok-to-stop` would then let the next one stop too.
-//! So a server counts as done only once it has a daemon that started after the command did.
+//! So a server counts as done only once it has a daemon that started after the command did, and that is healthy.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
-use std::thread;
+use std::process::{ExitStatus, Stdio};
 use std::time::{Duration, Instant};
+use std::{fs, io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
 use emberfs_admin as admin;
+use emberfs_admin::health::Health;
 use emberfs_types::{Member, MemberState, NodeId};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -22,6 +23,8 @@ use crate::setup::host_of;
 use crate::{node_id, remote};
 
 const POLL: Duration = Duration::from_secs(1);
+/// How long beyond `--wait` a server may take to answer.
+const GRACE: Duration = Duration::from_secs(10);
 /// The exit code of ssh if the connection fails or ends, as it does in a reboot.
 const DISCONNECTED: i32 = 255;
 
@@ -39,9 +42,12 @@ pub struct Arguments {
     /// Cordon each node meanwhile, so that its users have left when its mail software stops
     #[arg(long)]
     cordon: bool,
-    /// How long to wait for `ok-to-stop`, and for a node to return
+    /// How long to wait for `ok-to-stop`, for the command, and for a node to be healthy again
     #[arg(long, value_name = "SECONDS", default_value = "15m", value_parser = admin::parse_seconds::<u32>)]
     wait: u32,
+    /// Go on if a restarted node is only degraded, as when its backups are overdue
+    #[arg(long)]
+    allow_degraded: bool,
     /// Show the order, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -104,86 +110,129 @@ impl Arguments {
         Ok(steps.into_values().collect())
     }
 
+    /// This file exists while a roll has a node cordoned. So a later roll can tell that from an operator's cordon.
+    fn cordon_note(&self, member: &Member) -> PathBuf {
+        self.dir.join(format!("roll-cordoned-{}", member.node))
+    }
+
+    fn deadline(&self) -> Instant {
+        Instant::now() + Duration::from_secs(self.wait.into())
+    }
+
+    fn must(&self, member: &Member, line: &str) -> Result<()> {
+        let status = run_on(member, line, self.deadline(), io::stderr(), Stdio::inherit())?;
+        ensure!(status.success(), "`{line}` has failed on node {}", member.node);
+        Ok(())
+    }
+
     fn restart(&self, step: &[&Member]) -> Result<()> {
-        for member in step {
-            ensure!(
-                uptime(member)?.is_some(),
-                "node {} does not answer at {}",
-                member.node,
-                member.address
-            );
+        for member @ Member { node, address, .. } in step {
+            let status = status_of(member, self.deadline())?;
+            ensure!(status.is_some(), "node {node} does not answer at {address}");
         }
-        let cordoned = step.iter().filter(|it| self.cordon && !it.is_cordoned);
-        let ok_to_stop = || {
-            must(
-                step[0],
-                &format!("emberfs ok-to-stop {} --wait {}", numbers(step.iter()), self.wait),
-            )
-        };
-        ok_to_stop()?;
+        let cordoned = || step.iter().filter(|it| self.cordon_note(it).exists());
+        let ok_to_stop =
+            format!("emberfs ok-to-stop {} --wait {}", numbers(step.iter()), self.wait);
         let work = || {
-            for member in cordoned.clone() {
-                must(member, &format!("emberfs node cordon {}", member.node))?;
+            self.must(step[0], &ok_to_stop)?;
+            for member in step.iter().filter(|it| self.cordon && !it.is_cordoned) {
+                let note = self.cordon_note(member);
+                fs::write(&note, "").with_context(|| format!("cannot write {}", note.display()))?;
+                self.must(member, &format!("emberfs node cordon {}", member.node))?;
             }
             if self.cordon {
-                ok_to_stop()?;
+                self.must(step[0], &ok_to_stop)?;
             }
             thread::scope(|scope| {
                 let running: Vec<_> =
                     step.iter().map(|it| scope.spawn(|| self.restart_one(it))).collect();
                 running.into_iter().try_for_each(|it| it.join().expect("it does not panic"))
             })?;
-            cordoned
-                .clone()
-                .try_for_each(|it| must(it, &format!("emberfs node uncordon {}", it.node)))
+            for member in step {
+                if self.cordon_note(member).exists() {
+                    self.must(member, &format!("emberfs node uncordon {}", member.node))?;
+                    fs::remove_file(self.cordon_note(member))?;
+                } else if member.is_cordoned {
+                    eprintln!("emberfs: node {} stays cordoned, as it was before", member.node);
+                }
+            }
+            anyhow::Ok(())
         };
-        work().with_context(|| match numbers(cordoned.clone()) {
+        work().with_context(|| match numbers(cordoned()) {
             none if none.is_empty() => "the servers may not have restarted".into(),
-            nodes => format!("these nodes may still be cordoned: {nodes}"),
+            nodes => format!("these nodes may be cordoned until the roll goes on: {nodes}"),
         })
     }
 
     fn restart_one(&self, member: &Member) -> Result<()> {
         let (node, began) = (member.node, Instant::now());
-        let status = on(member, &self.command)?.status()?;
+        let status =
+            run_on(member, &self.command, self.deadline(), io::stderr(), Stdio::inherit())?;
         ensure!(
             status.success() || status.code() == Some(DISCONNECTED),
             "the command has failed on node {node}"
         );
-        let until = Instant::now() + Duration::from_secs(self.wait.into());
+        let worst = if self.allow_degraded { Health::Degraded } else { Health::Healthy };
+        let until = self.deadline();
         loop {
             let elapsed = began.elapsed();
-            if uptime(member)?.is_some_and(|it| it < elapsed) {
-                return Ok(());
+            match status_of(member, until)?.filter(|it| it.uptime < elapsed) {
+                Some(status) if status.health <= worst => return Ok(()),
+                _ if Instant::now() < until => thread::sleep(POLL),
+                Some(NodeStatus { problems, .. }) => {
+                    let what = problems.first().and_then(|it| it["what"].as_str());
+                    bail!("node {node} has restarted, but is not healthy: {}", what.unwrap_or("?"))
+                }
+                None => bail!("node {node} has not restarted, or has not come back"),
             }
-            ensure!(Instant::now() < until, "node {node} has not restarted, or has not come back");
-            thread::sleep(POLL);
         }
     }
 }
 
-/// For how long a node's daemon has run, if it answers.
-fn uptime(member: &Member) -> Result<Option<Duration>> {
-    let mut ask = on(member, "emberfs status --json")?;
-    let printed = ask.stdout(Stdio::piped()).stderr(Stdio::null()).output()?.stdout;
-    // It may be another release's, so only two fields are read.
-    let status = serde_json::from_slice::<Value>(&printed).ok();
-    let own = status.filter(|it| it["node"] == member.node.0);
-    Ok(own.and_then(|it| Duration::deserialize(&it["uptime"]).ok()))
+/// The fields of `status --json` that every release has.
+#[derive(Deserialize)]
+struct NodeStatus {
+    node: NodeId,
+    uptime: Duration,
+    health: Health,
+    problems: Vec<Value>,
 }
 
-fn must(member: &Member, line: &str) -> Result<()> {
-    ensure!(on(member, line)?.status()?.success(), "`{line}` has failed on node {}", member.node);
-    Ok(())
+/// A node's status, if it answers.
+fn status_of(member: &Member, until: Instant) -> Result<Option<NodeStatus>> {
+    let (printed, pipe) = io::pipe()?;
+    let reader = thread::spawn(move || {
+        let mut values =
+            serde_json::Deserializer::from_reader(io::BufReader::new(printed)).into_iter();
+        values.next().and_then(Result::ok)
+    });
+    run_on(member, "emberfs status --json", until, pipe, Stdio::null())?;
+    let status: Option<NodeStatus> = reader.join().expect("it does not panic");
+    Ok(status.filter(|it| it.node == member.node))
 }
 
-/// What the server prints goes to the standard error.
-fn on(member: &Member, line: &str) -> Result<Command> {
-    let host = host_of(&member.address)
-        .with_context(|| format!("node {} has a bad address", member.node))?;
-    let mut command = remote::ssh()?;
-    command.args(["--", host, line]).stdin(Stdio::null()).stdout(std::io::stderr());
-    Ok(command)
+/// Runs a command on a server, and gives up on it soon after `until`.
+fn run_on(
+    member @ Member { node, .. }: &Member,
+    line: &str,
+    until: Instant,
+    stdout: impl Into<Stdio>,
+    stderr: Stdio,
+) -> Result<ExitStatus> {
+    let host =
+        host_of(&member.address).with_context(|| format!("node {node} has a bad address"))?;
+    let mut ssh = remote::ssh()?;
+    let mut child =
+        ssh.args(["--", host, line]).stdin(Stdio::null()).stdout(stdout).stderr(stderr).spawn()?;
+    while Instant::now() < until + GRACE {
+        if let Some(status) = child.try_wait()? {
+            return Ok(status);
+        }
+        thread::sleep(POLL / 50);
+    }
+    child.kill()?;
+    child.wait()?;
+    bail!("`{line}` has not ended on node {node} within --wait, and may still be running there")
 }
 
 /// `2,3`, as commands take it.

@@ -2,7 +2,8 @@
 """`emberfs roll` reloads three servers with a command that returns 2 s before the daemon stops, as `reboot` does.
 
 Right: each server gets a new daemon before the next is asked to stop, no delivery fails, and no node stays cordoned.
-A command that fails, or that restarts nothing, stops the roll at its first server.
+A command that fails, hangs or restarts nothing stops the roll at its first server. So does a node that comes back sick.
+The next roll lifts the cordon that such a roll has left, and no other.
 """
 
 import json
@@ -10,11 +11,12 @@ import os
 import threading
 from pathlib import Path
 
-from rig import WORK, Enrolled, background, main, must, need, run, serves, start_etcd
+from rig import WORK, Enrolled, background, main, must, need, run, serves, start_etcd, until
 
 # Node N is at 127.0.0.N. A command of emberfs gets its mount, since this machine has three.
 SSH = f"""#!/bin/sh
 export N=${{2##*.}}
+[ "$3" = "emberfs status --json" ] && [ -e sick ] && {{ $3 {WORK}/m$N | sed 's/"healthy"/"degraded"/'; exit; }}
 case "$3" in emberfs*) exec sh -c "$3 {WORK}/m$N" ;; *) exec sh -c "$3" ;; esac
 """
 RELOAD = "cat pid? | xargs >>seen; (sleep 2; kill $(cat pid$N)) >/dev/null 2>&1 &"
@@ -33,6 +35,9 @@ def case():
     def roll(words):
         return run(f"emberfs roll --dir cluster {words}", env={"EMBERFS_SSH": f"{WORK}/ssh"}, limit=120, show=True)
 
+    def list_cordoned():
+        return [it["node"] for it in json.loads(must(f"emberfs node list --json {cluster.mount(1)}")) if it.get("is_cordoned")]
+
     failures, stop = [], threading.Event()
 
     def deliver():
@@ -45,12 +50,21 @@ def case():
     must("cat pid? | xargs >>seen")
     seen = [line.split() for line in Path("seen").read_text().splitlines()]
     renewed = [[old != new for old, new in zip(*pair, strict=True)] for pair in zip(seen, seen[1:], strict=False)]
-    cordoned = [it["node"] for it in json.loads(must(f"emberfs node list --json {cluster.mount(1)}")) if it.get("is_cordoned")]
-    refusals = [roll(words) for words in ("--nodes 2,3 false", "--nodes 2,3 --wait 2 true")]
+    cordoned = list_cordoned()
+    must(f"emberfs ok-to-stop 2 --wait 60 {cluster.mount(1)}")
+    refusals = [roll(f"--nodes 2,3 {words}") for words in ("--cordon false", "--wait 2 true", "--wait 0 'exec sleep 100'")]
+    left = [list_cordoned()]
+    must(f"emberfs node cordon 3 {cluster.mount(1)}")
+    Path("sick").touch()
+    refusals.append(roll("--nodes 2,3 --wait 5 'kill $(cat pid$N)'"))
+    until("node 2", lambda: cluster.is_healthy(2))
+    resumed = roll("--nodes 2,3 --cordon --allow-degraded 'kill $(cat pid$N)'")[0]
+    left.append(list_cordoned())
     have_stopped = all(code == 1 and "give --nodes 2,3" in said for code, said in refusals) and roll("--nodes 4")[0] == 1
     is_in_turn = renewed == [[at == step for at in range(3)] for step in range(3)]
-    return (code, failures, cordoned) == (0, [], []) and is_in_turn and have_stopped, (
-        f"exit {code}; new daemons at each step: {renewed}; {len(failures)} failed; cordoned: {cordoned}; stops: {have_stopped}"
+    return (code, failures, cordoned, resumed, left) == (0, [], [], 0, [[2], [3]]) and is_in_turn and have_stopped, (
+        f"exit {code}; new daemons at each step: {renewed}; {len(failures)} failed; cordoned: {cordoned}; stops: {have_stopped}; "
+        f"resumed: {resumed}; cordoned before and after that: {left}"
     )
 
 
