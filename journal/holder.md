@@ -37,8 +37,9 @@ It is a new mount, so that the old one's watches still get `IN_UNMOUNT`. The cos
 
 ## What remains
 
-Whoever kills the holder too gets the kernel's answers (TC5h), and nobody restarts a holder that is killed alone. After a boot the directory is bare until the node's first start (RL8c). The rescans still stop after a second (SH6g): on four busy cores, 3,921 of 20,000 watches had one.
-To tell them all without delaying a restart, the old mount would have to be detached and not aborted, and its rescans go on beside the new one. We have not tried that.
+Whoever kills the holder too gets the kernel's answers (TC5h), and nobody restarts a holder that is killed alone. After a boot the directory is bare until the node's first start (RL8c). The rescans used to stop after a second (SH6g): on four busy cores, 3,921 of 20,000 watches had one.
+They now get 5 ms each and a minute in all, and the next supervisor waits as long. So a restart takes a quarter of a second more for each 1,000 watches, which we prefer to a missed event. A reload is not affected.
+To avoid that delay, the old mount would have to be detached and not aborted, and its rescans go on beside the new one. We have not tried that.
 
 ## Tests
 

@@ -22,8 +22,8 @@ use emberfs_types::{FileId, Handle};
 use crate::{Error, dirs};
 
 const RECORD: &str = "mounts";
-/// A second for the programs to be killed, one for the last rescans, and one to spare.
-const ENDING_MAX: Duration = Duration::from_secs(3);
+/// A second for the programs to be killed, and one to spare. The last rescans have their own time.
+const ENDING_MAX: Duration = Duration::from_secs(2);
 
 /// A node's mounts. The last is the present one, if the node is running.
 pub struct Mounts {
@@ -66,8 +66,9 @@ impl Mounts {
     /// Gives the last mount's invalidator or holder some time to end it. A new mount would cut that short.
     pub fn await_holder(&self) {
         let Ok(record) = fs::File::open(self.runtime_dir.join(RECORD)) else { return };
-        let began = Instant::now();
-        while record.try_lock_shared().is_err() && began.elapsed() < ENDING_MAX {
+        let rescans = emberfs_fuse::time_for_last_rescans(&self.runtime_dir);
+        let until = Instant::now() + ENDING_MAX + rescans;
+        while record.try_lock_shared().is_err() && Instant::now() < until {
             std::thread::sleep(Duration::from_millis(2));
         }
     }

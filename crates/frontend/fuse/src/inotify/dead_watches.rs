@@ -5,6 +5,7 @@
 
 use std::os::fd::AsRawFd;
 use std::path::Path;
+use std::time::Duration;
 use std::{fs, io};
 
 use rustix::fs::{inotify, major, minor};
@@ -15,6 +16,11 @@ use super::watch_list::WatchList;
 
 /// The type of FUSE's file handles, which `/proc` shows for each watch.
 const FUSE_HANDLE: u64 = 0x81;
+
+/// How long the node's last mount may take to tell its watches of its end.
+pub fn time_for_last_rescans(runtime_dir: &Path) -> Duration {
+    super::last_rescan::time_allowed(WatchList::at(runtime_dir).read().len())
+}
 
 /// Whether the node's last mount has ended without telling all of its watches. This says so only once.
 pub fn take_untold_watches(runtime_dir: &Path) -> bool {

@@ -21,14 +21,21 @@ use crate::device::Device;
 use crate::encode::ReplyKind;
 use crate::page_cache::POISONED_SIZE;
 
-/// A restart's outage grows by the time that the rescans take, so the watches that are left after this long are [ended](super::dead_watches).
-const RAISING_MAX: Duration = Duration::from_secs(1);
+/// The time allowed for each rescan, which is twenty times what one takes on a busy machine.
+const EACH_MAX: Duration = Duration::from_millis(5);
+/// The time allowed for all, which is less than systemd allows a stop.
+const ALL_MAX: Duration = Duration::from_mins(1);
 /// With several, the thread that answers need not sleep between requests.
 const THREADS: usize = 8;
 
+/// How long the rescans may delay a stop. The watches that are left after that are [ended](super::dead_watches).
+pub fn time_allowed(watches: usize) -> Duration {
+    ALL_MAX.min(Duration::from_secs(1) + EACH_MAX * watches as u32)
+}
+
 /// Raises the rescans, and returns whether it has tried them all. Another thread must [`answer`] meanwhile.
 pub fn raise(files: &[FileId], mount: &Path) -> bool {
-    let (until, tried) = (now() + RAISING_MAX, AtomicUsize::new(0));
+    let (until, tried) = (now() + time_allowed(files.len()), AtomicUsize::new(0));
     // The path is used only once, since it leads to a new mount once the next supervisor has started.
     let raise_all = |files: &[FileId]| {
         // If this process is killed, a thread that waits for an answer must not keep the connection open.
