@@ -26,7 +26,7 @@ The last costs code. We had meant the engine to end below its 22,884 lines, and 
 - **Births.** We first took the pidfd's inode number for the order of birth. On Linux 7.3 it comes from a batch for each processor: five children in a row got 99225, 99226, 99227, 124131 and 124132.
   Pids wrap. That leaves `/proc/PID/stat`, which has 10 ms ticks, and waits for a process that is in `execve`, which may be waiting for the mount. So an inspection reads it on another thread, and only for a caller that has a head among its ancestors.
 - **Ancestors** are read once, on the engine's thread, one parent at a time until a known record is reached. A user can forge a mark, so cycles are cut.
-- **The opener is no head** until it is seen to have the open file, or [closes a `flock`](bugs/tl3i-opener-leaves-a-flock.md). A server that opens, forks and closes would otherwise be fenced for its child's lock. A close proves nothing either way, since a shell closes the original after `dup2`.
+- **The opener is no head** until it is seen to have the open file, or [closes it](bugs/tl3n-every-closer-is-a-head.md). A server that opens, forks and closes would otherwise be fenced for its child's lock. A close proves nothing either way, since a shell closes the original after `dup2`.
 - **A family must end**, or one lost lock fences each new worker of a service. A search then gives every member an ordinary fence, and the family is forgotten. So memory is bounded, and release 0.5 still has those fences after a rollback.
 - **Version 5** stores when each lock was taken, and the lost locks that nobody shares. At version 4 a crash makes the time of the open stand in, which fences too many.
 - **Not a process group.** It would find orphans with no capability. But in a container every process has the entry point's group and is its child, so strangers could not be told from orphans.

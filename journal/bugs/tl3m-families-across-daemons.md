@@ -72,7 +72,7 @@ Four of the `--forking` seeds 0 to 1,599 failed just after the fix for children 
 | 1372 | A sharer unlocked a lock that another had unlocked already, and then wrote. | The oracle misses that second unlock. We have not changed it. |
 | 1121 | A sharer exited, a reload lost the lock, and its grandchild wrote through an old descriptor. | Not traced (TL3p). |
 
-For 1511, each closer could become a head until the first search has ended. We have not tried that.
+The last three were [fixed later](tl3n-every-closer-is-a-head.md).
 
 ## Tests
 

@@ -27,6 +27,14 @@ impl Host for Kernel {
         parent(process)
     }
 
+    fn is_orphan(&self, process: ProcessId) -> bool {
+        ancestry::is_orphan(process)
+    }
+
+    fn grandparent(&self, orphan: ProcessId) -> Option<ProcessId> {
+        ancestry::grandparent(orphan)
+    }
+
     fn mark(&self, process: ProcessId) {
         if let Err(error) = ancestry::mark(process)
             && let count = self.failed_marks.fetch_add(1, Relaxed) + 1

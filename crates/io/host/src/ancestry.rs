@@ -49,6 +49,17 @@ pub fn parent(process: ProcessId) -> Option<ProcessId> {
     Some(inherited.filter(is_orphan).unwrap_or(parent)).filter(|_| has_its_pid(process))
 }
 
+/// Whether [`parent`] follows a mark.
+pub fn is_orphan(process: ProcessId) -> bool {
+    parent(process).is_some_and(|it| parent_pid(process.pid) != Some(it.pid))
+}
+
+/// The mark that an orphan's marked ancestor had itself inherited, unless the orphan has a mark of its own.
+pub fn grandparent(orphan: ProcessId) -> Option<ProcessId> {
+    mark_on(orphan, Resource::Locks).filter(|&it| it != orphan)?;
+    mark_on(orphan, Resource::Rss).filter(|_| has_its_pid(orphan))
+}
+
 fn mark_on(process: ProcessId, resource: Resource) -> Option<ProcessId> {
     let [soft, _] = sys::limit(crate::pid(process.pid)?, resource, None).ok()?;
     let (pid, started) = (soft as u32 & ((1 << PID_BITS) - 1), (soft & (MARK - 1)) >> PID_BITS);
@@ -136,10 +147,13 @@ mod tests {
         let feed = shell.stdin.take();
         shell.wait().unwrap();
         assert_ne!(parent(earlier), Some(holder));
-        assert_eq!(parent(later), Some(holder));
+        assert_eq!((parent(later), is_orphan(later)), (Some(holder), true));
         // It takes locks of its own, under two daemons.
         mark(later).and_then(|()| mark(later)).unwrap();
-        assert_eq!(parent(later), Some(holder));
+        assert_eq!((parent(later), grandparent(later)), (Some(holder), None));
+        // Its own orphans would have these marks.
+        set_mark(later, Resource::Locks, earlier).unwrap();
+        assert_eq!((parent(later), grandparent(later)), (Some(earlier), Some(holder)));
         drop(feed);
     }
 }

@@ -65,6 +65,18 @@ impl Host for SharedTable {
         if is_program(process) { parent(&self.lock(), process) } else { Unrelated.parent(process) }
     }
 
+    fn is_orphan(&self, process: ProcessId) -> bool {
+        let table = self.lock();
+        parent(&table, process)
+            .is_some_and(|it| it != table.tasks[&process].parent.unwrap_or_default())
+    }
+
+    fn grandparent(&self, orphan: ProcessId) -> Option<ProcessId> {
+        let table = self.lock();
+        let task = table.tasks.get(&orphan).filter(|_| table.misreport.is_none())?;
+        task.mark.filter(|&it| it != orphan).and(task.earlier_mark)
+    }
+
     fn mark(&self, process: ProcessId) {
         self.lock().mark(process);
     }

@@ -9,8 +9,8 @@
 //! - Outside an outage of its node, a process gets `EIO` only if it, or a user of its descriptor, has had
 //!   something to lose in an outage.
 //!
-//! The first rule has the limits that `docs/semantics.md` states. It leaves out an orphan that has neither its
-//! holder's mark nor a descriptor of its holder's.
+//! The first rule has the limits that `docs/semantics.md` states. It leaves out an orphan that has never had the
+//! lock's descriptor, and has neither its holder's mark nor another descriptor of its holder's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -20,7 +20,7 @@ use emberfs_history::Outage;
 use emberfs_types::{Handle, NodeId, ProcessId};
 
 use super::acts::{Act, Target, Use};
-use super::table::{Description, ProcessTable, TICK};
+use super::table::{Description, ProcessTable, TICK, Task};
 use crate::Coverage;
 use crate::event_queue::Time;
 
@@ -185,6 +185,12 @@ impl Oracle {
             self.tenures[tenure].holders.entry(process).and_modify(|it| it.left = Some(now));
             self.ties.entry(process).or_default().retain(|it| it.tenure != tenure);
         }
+        // It also knows that it has no earlier lock of that description, which another may have given up for it.
+        for tenure in
+            self.tenures.iter_mut().filter(|it| handle.is_some() && it.description == handle)
+        {
+            tenure.holders.entry(process).and_modify(|it| it.left = it.left.or(Some(now)));
+        }
     }
 
     /// Notes that a process has let go of a descriptor, which `table` no longer shows.
@@ -235,13 +241,17 @@ impl Oracle {
             }
             // A mark makes a process look like the holder's own child, which is free if it follows the holder's error.
             let is_told = self.told.get(&tie.holder) > Some(&tenure.asked);
-            let is_marked = |it| {
-                table.tasks[&it].mark == Some(tie.holder)
-                    && !(is_told && self.births[&it].1 > tenure.held_until)
+            let is_traced = |it| {
+                let Task { mark, earlier_mark, .. } = table.tasks[&it];
+                let is_marked = [mark, earlier_mark].contains(&Some(tie.holder));
+                it == tie.holder
+                    || (is_marked && !(is_told && self.births[&it].1 > tenure.held_until))
             };
-            let is_traced = |it| it == tie.holder || is_marked(it);
             let is_lent = |file: Description| table.lineage(tie.holder).any(|it| it == file.opener);
-            if table.lineage(deed.process).any(is_traced) || old_file.is_some_and(is_lent) {
+            if table.lineage(deed.process).any(is_traced)
+                || tenure.holders.contains_key(&deed.process)
+                || old_file.is_some_and(is_lent)
+            {
                 reliances.push(Reliance { tie, holder });
             }
         }

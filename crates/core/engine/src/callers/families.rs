@@ -1,13 +1,15 @@
 //! Whose each lock is.
 //!
-//! A lock's *heads* are its taker, and whoever is found to have its open file. Its *family* is the heads, and the
-//! processes that were born of a head while that had the lock. A node that is cut off cannot tell whether such
-//! a process is doing the holder's work, so it takes it that it is.
+//! A lock's *heads* are its taker, and whoever closes its open file or is found to have it. Its *family* is the heads,
+//! and the processes that were born of a head while that had the lock. A node that is cut off cannot tell whether such
+//! a process is doing the holder's work, so it takes it that it is. A head that is an orphan, or whose parent is no
+//! head, may have been born of one. So it stays a member after its close if it is younger than the lock.
 //!
 //! A head's part ends when it unlocks, closes the file or exits. Nobody born after that is a member, so one lost lock
 //! cannot fence a service for ever. Nor are the children that a head starts once it has been told of the loss.
 //! A lost lock's family is kept until it can gain no member, and a [search](super::inspections) has fenced them all.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_types::{FileId, Handle, Instant, ProcessId, VolumeId};
@@ -15,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::inspections::BIRTH_TICK;
-use super::processes::{Process, Processes};
+use super::processes::Processes;
 use super::{Callers, Host, Serial, Table};
 
 /// A lock that is still held keeps this many heads that have exited.
@@ -47,6 +49,7 @@ pub(super) struct Family {
     pub file: FileId,
     pub taken: Taken,
     pub taker: Option<ProcessId>,
+    /// In the order of their ids. A server can have one for each of its workers.
     pub heads: SmallVec<[Head; 1]>,
     pub shared: Option<SharedLock>,
     /// A head has closed the open file, and no search has since found who has it. It may be in a socket.
@@ -67,7 +70,7 @@ pub(super) struct Head {
     /// Those born of it later are no members.
     pub until: Instant,
     /// That stays so even if it turns out to have another descriptor for the open file.
-    is_done: bool,
+    pub is_done: bool,
     /// The children that it starts after this are no members, and nor are their descendants.
     pub told: Instant,
     pub ranks: Ranks,
@@ -100,13 +103,33 @@ pub(crate) struct Part {
 
 impl Family {
     pub fn head(&self, process: ProcessId) -> Option<&Head> {
-        self.heads.iter().find(|it| it.process == process)
+        Some(&self.heads[self.place(process).ok()?])
+    }
+
+    fn head_mut(&mut self, process: ProcessId) -> Option<&mut Head> {
+        self.place(process).ok().map(|at| &mut self.heads[at])
+    }
+
+    fn place(&self, process: ProcessId) -> Result<usize, usize> {
+        self.heads.binary_search_by_key(&process, |it| it.process)
+    }
+
+    /// What the next daemon must know of a head, if it could not find that or would take it for too much. While a
+    /// lock is held, its taker may take it again, and so counts as having it.
+    fn part(&self, head: &Head) -> Option<Part> {
+        let Head { process, until, is_done, told, searched, ranks, .. } = *head;
+        let has_ended = until < Instant::NEVER;
+        let has_news = has_ended || told < Instant::NEVER || searched > Instant::default();
+        let is_needed =
+            if Some(process) == self.taker { self.lost.is_some() && has_news } else { has_ended };
+        is_needed.then_some(Part { process, until, is_done, told, searched, ranks })
     }
 
     /// The latest [birth](super::Sighting::born) that counts as before the end of a head's part. A process that is
-    /// born in the same tick as that end is a member, unless the head lives and has let go of the lock itself.
+    /// born in the same tick as that end is a member, unless the head lives and has let go of the lock itself, or
+    /// its [rank](Ranks) decides.
     pub fn last_birth(&self, head: &Head, has_exited: bool) -> Instant {
-        let lives_on = self.shared.is_some() && !head.is_done;
+        let lives_on = self.shared.is_some() && !head.is_done && head.ranks.until.is_none();
         if head.until < Instant::NEVER && (has_exited || lives_on) {
             head.until + BIRTH_TICK
         } else {
@@ -139,9 +162,10 @@ impl Family {
     }
 
     fn end_part(&mut self, process: ProcessId, is_done: bool, now: Instant) {
-        if let Some(head) = self.heads.iter_mut().find(|it| it.process == process) {
-            self.needs_search |= head.until == Instant::NEVER;
+        if let Some(head) = self.head_mut(process) {
+            let had_it = head.until == Instant::NEVER;
             (head.until, head.is_done) = (head.until.min(now), head.is_done || is_done);
+            self.needs_search |= had_it;
         }
     }
 }
@@ -212,76 +236,36 @@ impl Table {
     /// Takes a process that has the lock. Its exit must be reported.
     pub(super) fn add_head(&mut self, id: Serial, process: ProcessId, host: &dyn Host) {
         let (record, family) = (self.processes.watch(process, host), self.families.get_mut(id));
-        match family.heads.iter_mut().find(|it| it.process == process) {
-            Some(head) if head.is_done => {}
-            Some(head) => (head.until, head.ranks.until) = (Instant::NEVER, None),
-            None => {
+        match family.place(process) {
+            Ok(at) if family.heads[at].is_done => {}
+            Ok(at) => {
+                (family.heads[at].until, family.heads[at].ranks.until) = (Instant::NEVER, None);
+            }
+            Err(at) => {
                 let is_done = record.loss.was_told_of(id);
                 let (until, rank) = if is_done { record.loss.told } else { (Instant::NEVER, None) };
                 let (told, (left, searched, spared)) = (until, Default::default());
                 let ranks = Ranks { until: rank, told: rank };
-                family.heads.push(Head {
-                    process,
-                    until,
-                    is_done,
-                    told,
-                    ranks,
-                    left,
-                    searched,
-                    spared,
-                });
+                let head = Head { process, until, is_done, told, ranks, left, searched, spared };
+                family.heads.insert(at, head);
                 record.leads.push(id);
-                self.processes.mark(process, host);
             }
         }
-    }
-
-    /// Notes a close of a lock's open file. Returns whether the closer is known to have a child.
-    ///
-    /// A child that was born with the descriptor has it still, or has closed it. If that follows its parent's close,
-    /// the parent becomes a head then, whose part has ended.
-    pub(super) fn note_closer(
-        &mut self,
-        id: Serial,
-        process: ProcessId,
-        now: Instant,
-        host: &dyn Host,
-    ) -> bool {
-        let record = self.processes.watch(process, host);
-        record.closed.retain(|it| it.0 != id && self.families.by_id.contains_key(&it.0));
-        record.closed.push((id, now));
-        let is_parent = record.is_named();
-        // The next daemon would not know the parent of an orphan.
-        if self.families.by_id[&id].taker != Some(process)
-            && let Some((parent, _)) = self.processes.lineage(process).nth(1)
-        {
-            host.mark_child(process, parent);
-        }
-        let parent = self.processes.lineage(process).nth(1).and_then(|(parent, record)| {
-            Some((parent, record.closed.iter().find(|it| it.0 == id)?.1))
-        });
-        if let Some((parent, until)) = parent
-            && self.processes.is_watched(parent)
-            && self.families.by_id[&id].head(parent).is_none_or(|it| it.until < until)
-        {
-            self.add_head(id, parent, host);
-            self.note_leaving(id, parent, false, until);
-        }
-        is_parent
     }
 
     fn note_leaving(&mut self, id: Serial, process: ProcessId, has_unlocked: bool, now: Instant) {
         let (serial, family) = (self.take_serial(), self.families.get_mut(id));
         family.end_part(process, has_unlocked, now);
         family.closed = serial;
-        if let Some(head) = family.heads.iter_mut().find(|it| it.process == process) {
+        if let Some(head) = family.head_mut(process) {
             head.left = serial;
             family.is_at_large |= !has_unlocked;
         }
     }
 
     pub(super) fn remove_head(&mut self, id: Serial, process: ProcessId) {
-        self.families.get_mut(id).heads.retain(|it| it.process != process);
+        let family = self.families.get_mut(id);
+        _ = family.place(process).map(|at| family.heads.remove(at));
         let record = self.processes.get_mut(process).expect("a head has a record");
         record.leads.retain(|it| *it != id);
         self.processes.release(process);
@@ -292,14 +276,14 @@ impl Table {
         self.families.set_shared(id, None);
         let Family { taker, heads, .. } = &self.families.by_id[&id];
         let others = heads.iter().map(|it| it.process).filter(|it| taker.is_some_and(|t| t != *it));
-        for process in others.collect::<Vec<_>>() {
+        for process in others.rev().collect::<Vec<_>>() {
             self.remove_head(id, process);
         }
     }
 
     pub(super) fn end_family(&mut self, id: Serial) {
         self.families.set_shared(id, None);
-        for head in self.families.get_mut(id).heads.clone() {
+        for head in std::mem::take(&mut self.families.get_mut(id).heads) {
             self.remove_head(id, head.process);
         }
         self.families.by_id.remove(&id);
@@ -316,15 +300,15 @@ impl Table {
         let lost = self.led_by(process).filter(|it| it.1.lost.is_some()).map(|it| it.0);
         for id in lost.collect::<Vec<_>>() {
             let family = self.families.get_mut(id);
-            for head in family.heads.iter_mut().filter(|it| it.process == process) {
-                if head.told == Instant::NEVER {
-                    (head.told, head.ranks.told) = (now, host.newest_rank());
-                }
-                if family.ends_unseen && head.until == Instant::NEVER {
+            let ends_unseen = family.ends_unseen;
+            let head = family.head_mut(process).expect("it leads the family");
+            if head.told == Instant::NEVER {
+                (head.told, head.ranks.told) = (now, host.newest_rank());
+            }
+            if ends_unseen {
+                if head.until == Instant::NEVER {
                     head.ranks.until = head.ranks.told;
                 }
-            }
-            if family.ends_unseen {
                 family.end_part(process, true, now);
             }
         }
@@ -338,12 +322,16 @@ impl Table {
         for id in self.led_by(process).map(|it| it.0).collect::<Vec<_>>() {
             let family = self.families.get_mut(id);
             family.end_part(process, true, now);
-            let has_exited = |it: &ProcessId| !self.processes.is_watched(*it);
-            let exited = || family.heads.iter().map(|it| it.process).filter(has_exited);
-            let is_named = |it| self.processes.get(it).is_some_and(Process::is_named);
-            let least_missed = exited().min_by_key(|&it| (Some(it) == family.taker, is_named(it)));
+            let has_exited = |it: &&Head| it.is_done && !self.processes.is_watched(it.process);
+            let exited = || family.heads.iter().filter(has_exited).map(|it| it.process);
+            // The younger a head, the likelier that its orphans bear the mark of another.
+            let worth = |&it: &ProcessId| {
+                let is_parent = self.processes.get(it).is_some_and(|it| it.was_named);
+                (Some(it) == family.taker, is_parent, Reverse(it.started))
+            };
             if family.lost.is_none() && exited().count() >= EXITED_HEADS_MAX {
-                self.remove_head(id, least_missed.expect("there are many"));
+                let least_missed = exited().min_by_key(worth).expect("there are many");
+                self.remove_head(id, least_missed);
             }
         }
     }
@@ -369,8 +357,11 @@ impl Callers {
         table.families.set_shared(id, shared);
         let family = table.families.get_mut(id);
         family.taker = taker;
-        family.heads.iter_mut().for_each(|it| it.is_done &= Some(it.process) != taker);
-        taker.inspect(|&it| table.add_head(id, it, self.host()));
+        if let Some(taker) = taker {
+            family.head_mut(taker).into_iter().for_each(|it| it.is_done = false);
+            table.add_head(id, taker, self.host());
+            table.processes.mark(taker, self.host());
+        }
         id
     }
 
@@ -402,7 +393,7 @@ impl Callers {
         let table = &mut *self.write();
         let family = table.families.get_mut(id);
         if (family.lost.is_some() || now >= table.sessions.get(family.file.volume).1)
-            && let Some(head) = family.heads.iter_mut().find(|it| it.process == process)
+            && let Some(head) = family.head_mut(process)
             && head.until == Instant::NEVER
         {
             head.ranks.until = self.host().newest_rank();
@@ -415,26 +406,16 @@ impl Callers {
         self.write().families.get_mut(id).is_at_large = true;
     }
 
-    /// The heads that the next daemon could not find, or would take for too much. While a lock is held,
-    /// its taker may take it again, and so counts as having it.
+    /// What the next daemon must know of a family's heads.
     pub fn parts(&self, id: Serial) -> Vec<Part> {
-        let table = self.read();
-        let Family { heads, taker, lost, .. } = &table.families.by_id[&id];
-        let is_needed = |it: &&Head| {
-            let has_ended = it.until < Instant::NEVER;
-            let has_news =
-                has_ended || it.told < Instant::NEVER || it.searched > Instant::default();
-            if Some(it.process) == *taker { lost.is_some() && has_news } else { has_ended }
-        };
-        let part = |&Head { process, until, is_done, told, searched, ranks, .. }: &Head| Part {
-            process,
-            until,
-            is_done,
-            told,
-            searched,
-            ranks,
-        };
-        heads.iter().filter(is_needed).map(part).collect()
+        let family = &self.read().families.by_id[&id];
+        family.heads.iter().filter_map(|it| family.part(it)).collect()
+    }
+
+    /// The same for one process, and how many heads the family has.
+    pub fn part(&self, id: Serial, process: ProcessId) -> (Option<Part>, usize) {
+        let family = &self.read().families.by_id[&id];
+        (family.head(process).and_then(|it| family.part(it)), family.heads.len())
     }
 
     /// Takes a head of an earlier daemon. Its exit must be reported.
@@ -445,12 +426,12 @@ impl Callers {
     ) {
         let mut table = self.write();
         table.add_head(id, process, self.host());
+        table.processes.watch(process, self.host()).is_orphan |= self.host().is_orphan(process);
         if until < Instant::NEVER {
             table.note_leaving(id, process, is_done, until);
         }
-        for head in table.families.get_mut(id).heads.iter_mut().filter(|it| it.process == process) {
-            (head.told, head.searched, head.spared, head.ranks) = (told, searched, searched, ranks);
-        }
+        let head = table.families.get_mut(id).head_mut(process).expect("it was just added");
+        (head.told, head.searched, head.spared, head.ranks) = (told, searched, searched, ranks);
     }
 
     /// Notes that a lock is lost. Gives the live heads that still had it. They are now losers, whose fences

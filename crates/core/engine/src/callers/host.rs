@@ -14,6 +14,16 @@ pub trait Host: Send + Sync {
     /// marked process. It is the default id at the top of the tree, and `None` if the process has ended.
     fn parent(&self, process: ProcessId) -> Option<ProcessId>;
 
+    /// Whether it is only by a mark that a process has its [parent](Self::parent).
+    fn is_orphan(&self, _: ProcessId) -> bool {
+        false
+    }
+
+    /// For an orphan whose [parent](Self::parent) is a marked process that has ended: the mark that this had inherited.
+    fn grandparent(&self, _orphan: ProcessId) -> Option<ProcessId> {
+        None
+    }
+
     /// Marks a process, so that its later descendants can be traced to it when their parents have ended.
     fn mark(&self, process: ProcessId);
 

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use emberfs_types::{Handle, Instant, ProcessId, VolumeId};
+use emberfs_types::{FileId, Handle, Instant, ProcessId, VolumeId};
 use smallvec::SmallVec;
 
 use super::families::{Family, Head};
@@ -45,7 +45,7 @@ pub struct Inspection {
 pub struct Search {
     /// The open files.
     pub locks: Vec<SharedLock>,
-    /// The heads, and those known to descend from them.
+    /// The heads, and those known to descend from them, in order.
     pub heads: Vec<ProcessId>,
     /// Each family, and whether it could gain no more members.
     families: BTreeMap<Serial, bool>,
@@ -194,6 +194,7 @@ impl Table {
         for (id, lock) in locks.collect::<Vec<_>>() {
             if seen.shares.contains(&lock.handle) {
                 self.add_head(id, seen.process, host);
+                self.processes.mark(seen.process, host);
                 shared.push(id);
             } else if lock.owner.is_some() && seen.unshared.contains(&lock.handle) {
                 self.unshare(id);
@@ -218,11 +219,11 @@ impl Callers {
         has_lost
     }
 
-    /// Notes that a process is closing a descriptor for a lock's open file. Returns whether it has yet to be fenced.
+    /// Notes that a process is closing a descriptor for a lock's open file, which makes it a head until now.
+    /// Returns whether it has yet to be fenced.
     ///
-    /// An opener or a parent becomes a head first, since no search may find it any more, and the lock may outlast its part.
-    /// So does an exiting process if the lock is lost or in doubt. Any other may be a child that is only starting
-    /// a program. A parent is known by its child's close.
+    /// It gets no mark of its own, which would hide from its later orphans the head that it descends from. If the lock
+    /// is lost, it is fenced only if others may have its descriptors. It may be a child that is only starting a program.
     pub fn note_close(
         &self,
         id: Serial,
@@ -230,26 +231,27 @@ impl Callers {
         is_opener: bool,
         now: Instant,
     ) -> bool {
-        let table = self.read();
-        let family = &table.families.by_id[&id];
-        let (is_lost, is_shared) = (family.lost.is_some(), family.shared.is_some());
-        let is_in_doubt = is_lost || now >= table.sessions.get(family.file.volume).1;
-        let is_flock = family.shared.is_some_and(|it| it.owner.is_none());
-        let volume = family.file.volume;
+        let (host, table) = (self.host(), self.read());
+        let Family { file: FileId { volume, .. }, taker, lost, shared, .. } =
+            table.families.by_id[&id];
         drop(table);
-        if is_in_doubt && self.host().is_prober(process) {
+        if taker != Some(process) && host.is_prober(process) {
             return false;
         }
         let mut has_lost = false;
-        if is_shared
-            && process.pid != 0
-            && (self.write().note_closer(id, process, now, self.host())
-                || (is_opener && (is_flock || is_in_doubt))
-                || (is_in_doubt && self.host().is_exiting(process)))
-        {
-            let mut table = self.write();
-            table.add_head(id, process, self.host());
-            has_lost = is_lost && table.fence_member(process, id, (self.newest(), Some(volume)));
+        if shared.is_some() && process.pid != 0 {
+            let may_have_lent = lost.is_some() && (is_opener || host.is_exiting(process));
+            let table = &mut *self.write();
+            table.add_head(id, process, host);
+            // The next daemon would not know the parent of an orphan.
+            if taker != Some(process) {
+                let record = table.processes.watch(process, host);
+                record.parent.filter(|it| it.pid != 0).inspect(|&it| host.mark_child(process, it));
+                record.is_orphan |= host.is_orphan(process);
+            }
+            has_lost = lost.is_some()
+                && (may_have_lent || table.processes.get(process).is_some_and(|it| it.was_named))
+                && table.fence_member(process, id, (self.newest(), Some(volume)));
         }
         self.note_leaving(id, process, false, now);
         has_lost
@@ -298,7 +300,8 @@ impl Callers {
         (!families.is_empty()).then_some(())?;
         let is_head = |it: &Process| it.leads.iter().any(|id| families.contains_key(id));
         let descends = |&it: &ProcessId| table.processes.lineage(it).any(|it| is_head(it.1));
-        let heads = table.processes.ids().filter(descends).collect();
+        let mut heads: Vec<_> = table.processes.ids().filter(descends).collect();
+        heads.sort_unstable();
         Some(Search { locks, heads, families, asked: now })
     }
 
@@ -313,7 +316,7 @@ impl Callers {
         let parent_of = |it| parents.get(&it).copied().unwrap_or_else(|| host.parent(it));
         let (mut located, mut members) = (BTreeSet::new(), BTreeMap::new());
         for seen in sightings {
-            table.processes.add(seen.process, parent_of);
+            table.processes.add(seen.process, parent_of, host);
             located.extend(table.sight(seen, host));
         }
         for &process in &search.heads {
@@ -345,7 +348,9 @@ impl Callers {
             family.is_at_large = family.needs_search || !located.contains(&id);
             for at in 0..family.heads.len() {
                 let head = family.heads[at];
-                if parents.contains_key(&head.process) || search.heads.contains(&head.process) {
+                if parents.contains_key(&head.process)
+                    || search.heads.binary_search(&head.process).is_ok()
+                {
                     family.heads[at].searched = search.asked.min(head.until);
                 }
             }
@@ -354,7 +359,7 @@ impl Callers {
             let mut heads = family.heads.clone();
             heads.retain(|it| Some(it.process) != family.taker);
             heads.retain(|it| has_ended(it) && !table.processes.is_watched(it.process));
-            for head in heads {
+            for head in heads.into_iter().rev() {
                 table.remove_head(id, head.process);
             }
             if was_over {

@@ -17,29 +17,25 @@ use super::{Callers, Host, Serial};
 const ANCESTORS_MAX: usize = 64;
 
 #[derive(Default)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent")]
 pub(super) struct Process {
     /// As [`Host::parent`] gave it.
-    parent: Option<ProcessId>,
+    pub parent: Option<ProcessId>,
+    /// As [`Host::is_orphan`] gave it. That is asked only about a process that has closed a lock's open file.
+    pub is_orphan: bool,
     /// Those whose descriptors it has written through.
     lenders: SmallVec<[ProcessId; 1]>,
     /// How many records name it as a parent or a lender.
     links: u32,
+    /// Some record has done so.
+    pub was_named: bool,
     /// Its exit will be reported, and has not been yet.
     is_watched: bool,
     is_marked: bool,
     /// The families of which it is a head.
     pub leads: SmallVec<[Serial; 4]>,
-    /// Those whose open files it has closed while they were lost or in doubt, and when it last did.
-    pub closed: Vec<(Serial, Instant)>,
     pub looks: Looks,
     pub loss: Loss,
-}
-
-impl Process {
-    /// Whether another process's record names it as a parent or a lender.
-    pub const fn is_named(&self) -> bool {
-        self.links > 0
-    }
 }
 
 #[derive(Default)]
@@ -74,12 +70,14 @@ impl Processes {
         &mut self,
         process: ProcessId,
         parent_of: impl Fn(ProcessId) -> Option<ProcessId>,
+        host: &dyn Host,
     ) -> &mut Process {
-        let (mut new, mut next) = (Vec::new(), Some(process));
+        let (mut new, mut next) = (Vec::<(ProcessId, _)>::new(), Some(process));
         while let Some(it) = next.filter(|it| !self.0.contains_key(it)) {
             // A process can forge its mark, and so claim to descend from its own child.
             let is_sound = |parent: &_| *parent != it && new.iter().all(|(it, _)| it != parent);
-            let parent = parent_of(it).filter(|it| new.len() < ANCESTORS_MAX && is_sound(it));
+            let parent = parent_of(it).or_else(|| host.grandparent(new.last()?.0));
+            let parent = parent.filter(|it| new.len() < ANCESTORS_MAX && is_sound(it));
             new.push((it, parent));
             next = parent.filter(|it| it.pid != 0);
         }
@@ -92,7 +90,7 @@ impl Processes {
 
     /// The record of a process whose exit will be reported.
     pub fn watch(&mut self, process: ProcessId, host: &dyn Host) -> &mut Process {
-        let record = self.add(process, |it| host.parent(it));
+        let record = self.add(process, |it| host.parent(it), host);
         record.is_watched = true;
         record
     }
@@ -107,14 +105,14 @@ impl Processes {
         let lenders = &mut self.watch(process, host).lenders;
         if let Some(lender) = lender.filter(|it| !lenders.contains(it)) {
             lenders.push(lender);
-            self.add(lender, |it| host.parent(it));
+            self.add(lender, |it| host.parent(it), host);
             self.link(Some(lender));
         }
     }
 
     fn link(&mut self, to: Option<ProcessId>) {
         if let Some(record) = to.filter(|it| it.pid != 0).and_then(|it| self.get_mut(it)) {
-            record.links += 1;
+            (record.links, record.was_named) = (record.links + 1, true);
         }
     }
 

@@ -106,15 +106,22 @@ impl Table {
     /// The locks that a call is tied to, apart from those for whose loss its caller has been fenced.
     pub(super) fn ties(&self, call: &Reliant) -> Ties<'_> {
         let mut ties = Ties::new();
-        let mut lineage = self.processes.lineage(call.process);
-        let Some(mut child @ (_, own)) = lineage.next() else { return ties };
-        let led =
-            self.led_by(call.process).filter(|it| it.1.is_held_by(call.process, call.arrived));
-        ties.extend(led.map(|(id, family)| (id, family, Tie::Member)));
-        for ancestor in lineage {
+        let Some(own) = self.processes.get(call.process) else { return ties };
+        let mut child = (call.process, own);
+        for ancestor in self.processes.lineage(call.process) {
             for id in &ancestor.1.leads {
                 let family = &self.families.by_id[id];
+                if ancestor.0 == call.process && family.is_held_by(call.process, call.arrived) {
+                    ties.push((*id, family, Tie::Member));
+                    continue;
+                }
                 let head = family.head(ancestor.0).expect("it leads the family");
+                // A caller that has closed the file stands for an unknown parent.
+                let knows_parent =
+                    || !own.is_orphan && own.parent.is_some_and(|it| family.head(it).is_some());
+                if ancestor.0 == call.process && (head.is_done || knows_parent()) {
+                    continue;
+                }
                 let last_birth = family.last_birth(head, !self.processes.is_watched(ancestor.0));
                 // A caller that has ended undated may have been born at any time.
                 let is_within =

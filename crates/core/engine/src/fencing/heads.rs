@@ -9,13 +9,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use emberfs_types::{Instant, ProcessId, RecoveryTable, Version, VolumeId};
 
 use super::{Locker, RecoveryEntry, Slot, Writers};
-use crate::callers::Part;
+use crate::callers::{Part, Taken};
+
+/// The most heads that a shard stores. That is a sixteenth of the table, so open files and locks keep their room.
+const HEADS_MAX: usize = 32_768;
 
 #[derive(Default)]
 pub(super) struct StoredHeads {
     /// By the time at which their lock was taken, and by process.
     by_lock: BTreeMap<Instant, BTreeMap<ProcessId, (Part, Slot)>>,
     last_taken: Instant,
+    has_overflowed: bool,
 }
 
 impl StoredHeads {
@@ -33,23 +37,46 @@ impl StoredHeads {
 impl<L: RecoveryTable> Writers<L> {
     /// Brings the entries of a lock's heads up to date.
     pub(super) fn store_heads(&mut self, volume: VolumeId, Locker { family, taken, .. }: Locker) {
-        if self.version < Version::V5 {
+        let parts = self.callers.parts(family);
+        if let Some(stored) = self.heads.by_lock.get_mut(&taken.at) {
+            let is_gone =
+                |it: &_, _: &mut _| parts.binary_search_by_key(it, |it| it.process).is_err();
+            let gone: Vec<_> = stored.extract_if(.., is_gone).map(|it| it.1.1).collect();
+            self.free(gone);
+        }
+        for part in parts {
+            self.store_part(volume, taken, part);
+        }
+    }
+
+    /// The same for one head, at a cost that does not grow with the family. A head that the family has dropped
+    /// keeps its entry until there are many such.
+    pub(super) fn store_head(&mut self, volume: VolumeId, locker: Locker, process: ProcessId) {
+        let (part, heads) = self.callers.part(locker.family, process);
+        if self.heads.by_lock.get(&locker.taken.at).is_some_and(|it| it.len() > heads + heads / 8) {
+            self.store_heads(volume, locker);
+        } else if let Some(part) = part {
+            self.store_part(volume, locker.taken, part);
+        }
+    }
+
+    fn store_part(&mut self, volume: VolumeId, taken: Taken, part: Part) {
+        let stored = self.heads.by_lock.get(&taken.at).and_then(|it| it.get(&part.process));
+        if self.version < Version::V5 || stored.is_some_and(|it| it.0 == part) {
             return;
         }
-        let mut older = self.heads.by_lock.remove(&taken.at).unwrap_or_default();
-        let mut stored = BTreeMap::new();
-        for part in self.callers.parts(family) {
-            let mut entry = older.remove(&part.process);
-            if entry.as_ref().is_none_or(|it| it.0 != part)
-                && let Some(slot) = self.reserve_for_lock(taken.user.unwrap_or_default())
-            {
-                self.put(&slot, &RecoveryEntry::Head(volume, taken.at, part));
-                self.free(entry.replace((part, slot)).map(|it| it.1));
-            }
-            stored.extend(entry.map(|it| (part.process, it)));
+        let count = || self.heads.by_lock.values().map(BTreeMap::len).sum::<usize>();
+        let has_room = stored.is_some() || count() < HEADS_MAX;
+        let user = taken.user.unwrap_or_default();
+        if let Some(slot) = has_room.then(|| self.reserve_for_lock(user)).flatten() {
+            self.put(&slot, &RecoveryEntry::Head(volume, taken.at, part));
+            self.track_head(taken.at, part, slot);
+        } else if !std::mem::replace(&mut self.heads.has_overflowed, true) {
+            tracing::warn!(
+                user,
+                "too many processes have shared locks, so a restart may forget some of their families"
+            );
         }
-        self.free(older.into_values().map(|it| it.1));
-        self.heads.by_lock.extend((!stored.is_empty()).then_some((taken.at, stored)));
     }
 
     /// Clears the entries of the heads of the lock that was `taken` at this time.
@@ -58,8 +85,8 @@ impl<L: RecoveryTable> Writers<L> {
         self.free(stored.into_values().map(|it| it.1));
     }
 
-    /// Takes an earlier daemon's entry. If it left two for one head, it had not answered the later close.
-    pub(super) fn recover_head(&mut self, taken: Instant, part: Part, slot: Slot) {
+    /// Notes a head's entry, and clears any other. If an earlier daemon left two, it had not answered the later close.
+    pub(super) fn track_head(&mut self, taken: Instant, part: Part, slot: Slot) {
         let twin = self.heads.by_lock.entry(taken).or_default().insert(part.process, (part, slot));
         self.free(twin.map(|it| it.1));
     }

@@ -311,18 +311,26 @@ impl<L: RecoveryTable> Writers<L> {
         self.locks.through(file, handle).map(|it| it.0).collect()
     }
 
-    /// The lock files in a volume. `None` if one's file has since become a lock by another name.
+    /// The lock files in a volume, oldest first. `None` if one's file has since become a lock by another name.
     pub fn lock_files_to_keep(&self, volume: VolumeId) -> Option<Vec<KeptLockFile>> {
-        (self.locks.files.iter().filter(|((dir, ..), _)| dir.volume == volume))
+        let mut files: Vec<_> =
+            self.locks.files.iter().filter(|it| it.0.0.volume == volume).collect();
+        files.sort_by_key(|(_, (locker, ..))| locker.taken.at);
+        files
+            .into_iter()
             .map(|(&(dir, ref name, holder), &(_, file, ..))| {
                 Some(KeptLockFile { dir: dir.inode, name: name.clone(), file: file?.inode, holder })
             })
             .collect()
     }
 
-    /// The locks in a volume, without their ranges. The next daemon finds out again which takers have exited.
+    /// The locks in a volume, oldest first and without their ranges. The next daemon finds out again which takers have exited.
     pub fn locks_to_keep(&self, volume: VolumeId) -> Option<Vec<KeptLock>> {
-        (self.locks.by_owner.iter().filter(|((file, _), _)| file.volume == volume))
+        let mut locks: Vec<_> =
+            self.locks.by_owner.iter().filter(|it| it.0.0.volume == volume).collect();
+        locks.sort_by_key(|(_, (locker, _))| locker.taken.at);
+        locks
+            .into_iter()
             .map(|(&(FileId { inode, .. }, owner), (locker, _))| {
                 let (taker, is_own) = (locker.process.or(locker.exited)?, locker.is_own);
                 let handle = locker.handle?;

@@ -143,7 +143,7 @@ impl<L: RecoveryTable> Writers<L> {
         let (unlocked, mut left): (Vec<_>, Vec<_>) = self.lost.on(file).partition(is_owners);
         for &locker in &unlocked {
             self.callers.note_leaving(locker.family, process, true, self.now);
-            self.store_heads(file.volume, locker);
+            self.store_head(file.volume, locker, process);
         }
         if let Some(locker) = self.locks.get(file, lock.owner).filter(is_owners) {
             self.callers.note_leaving(locker.family, process, true, self.now);
@@ -157,7 +157,7 @@ impl<L: RecoveryTable> Writers<L> {
             if self.callers.note_close(locker.family, process, is_opener, self.now) {
                 self.store_loser(process, file.volume);
             }
-            self.store_heads(file.volume, locker);
+            self.store_head(file.volume, locker, process);
         }
         if left.iter().any(|it| it.process == Some(process))
             && self.handles.file(handle).is_some()

@@ -1,7 +1,5 @@
 //! Rebuilds a shard's fencing state from what the previous daemon left.
 
-use std::collections::BTreeMap;
-
 use emberfs_types::{
     FileId, Handle, InodeId, Instant, LockOwner, Name, ProcessId, RecoveryTable, SessionId,
     ShardId, Task, Undecodable, Version, VolumeId,
@@ -113,7 +111,7 @@ impl<L: RecoveryTable> Writers<L> {
                     locks.push((volume, Locker { is_own: true, ..completed(locker, None) }, slot));
                 }
                 RecoveryEntry::Left(_, handle) => this.recover_left(handle, slot),
-                RecoveryEntry::Head(_, taken, part) => this.recover_head(taken, part, slot),
+                RecoveryEntry::Head(_, taken, part) => this.track_head(taken, part, slot),
                 RecoveryEntry::LostLock(_, locker) => {
                     lost_locks.push((None, completed(locker, None), slot));
                 }
@@ -190,25 +188,29 @@ impl<L: RecoveryTable> Writers<L> {
         kept: &KeptSession,
         found: &mut Vec<(VolumeId, Locker, Slot)>,
     ) -> Option<Resumable> {
-        let key = |locker: &Locker| (locker.process, locker.handle);
+        // Locks that have one key are kept in the order in which they were taken, and these sorts keep that.
+        let key = |it: &Locker| (it.handle.is_none(), it.process, it.handle, it.is_own, it.owner);
+        let key_of_lock = |it: &KeptLock| {
+            let owner = match it.owner {
+                LockOwner::Range(owner) if !it.is_own => Some(owner),
+                _ => None,
+            };
+            (false, Some(it.taker), Some(it.handle), it.is_own, owner)
+        };
+        let key_of_file = |it: &KeptLockFile| (true, Some(it.holder), None, true, None);
         let mut kept = kept.clone();
-        kept.locks.sort_by_key(|lock| (lock.taker, lock.handle));
-        kept.lock_files.sort_by_key(|file| file.holder);
-        found.sort_by_key(|(_, locker, _)| (locker.handle.is_none(), key(locker)));
-        let entries = found.iter().filter(|it| it.0 == kept.volume).map(|it| key(&it.1));
-        let locks = kept.locks.iter().map(|it| (Some(it.taker), Some(it.handle)));
-        let lock_files = kept.lock_files.iter().map(|it| (Some(it.holder), None));
-        let is_same = entries.eq(locks.chain(lock_files))
+        kept.locks.sort_by_key(key_of_lock);
+        kept.lock_files.sort_by_key(key_of_file);
+        found.sort_by_key(|(_, locker, _)| (key(locker), locker.taken.at));
+        let entries = || found.iter().filter(|it| it.0 == kept.volume).map(|it| &it.1);
+        let keys =
+            kept.locks.iter().map(key_of_lock).chain(kept.lock_files.iter().map(key_of_file));
+        let is_same = entries().map(key).eq(keys)
             && kept.locks.iter().all(|lock| self.handles.file(lock.handle).is_some())
             && !self.has_lost_leased(kept.volume);
         is_same.then_some(())?;
-        let thread = |(_, it, _): &(_, Locker, _)| {
-            Some(((it.handle?, LockOwner::Range(it.owner?)), it.thread?))
-        };
-        let threads: BTreeMap<_, _> =
-            found.iter().filter(|it| it.0 == kept.volume).filter_map(thread).collect();
-        for lock in &mut kept.locks {
-            lock.thread = threads.get(&(lock.handle, lock.owner)).copied();
+        for (lock, entry) in kept.locks.iter_mut().zip(entries()) {
+            lock.thread = entry.owner.and(entry.thread);
         }
         let slots = found.extract_if(.., |it| it.0 == kept.volume).map(|it| (it.2, it.1.taken));
         let slots = slots.collect();

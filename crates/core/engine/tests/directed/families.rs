@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Errno, FileId, Lock, LockMode, LockOwner, Op, PageCacheRole, Reply, Version};
+use emberfs_types::{
+    Errno, FileId, Lock, LockMode, LockOwner, Name, Op, PageCacheRole, Reply, Version,
+};
 
 use crate::exits::run_both;
 use crate::rig::{B, D, Open, Rig, create, write};
@@ -531,21 +533,120 @@ fn a_member_that_is_found_to_have_the_lock_only_after_its_error_keeps_its_earlie
     assert_eq!([before, after].map(|it| is_fenced(rig, it)), [true, false]);
 }
 
-/// `TL3n`.
-#[test]
-#[should_panic(expected = "the child has escaped its family")]
-fn known_bug_a_sharers_child_that_closes_the_file_under_the_next_daemon_stays_a_member() {
-    let rig = &mut Rig::new();
+/// Has a process share a `flock` that is younger than itself, and start a child. Gives both.
+fn sharer_and_child(rig: &mut Rig) -> [Open; 2] {
     let taker = rig.create(D);
     let sharer = rig.fork(taker);
     rig.run(SECOND / 10);
     take(rig, taker, Kind::Flock);
-    let child = rig.fork(sharer);
-    close(rig, sharer);
-    rig.reload(D);
-    close(rig, child);
+    [sharer, rig.fork(sharer)]
+}
+
+/// `TL3n`.
+#[test]
+fn a_sharers_child_stays_a_member_although_the_daemon_restarts_between_their_closes() {
+    for (first, second) in [(0, 1), (1, 0)] {
+        let rig = &mut Rig::new();
+        let pair @ [sharer, child] = sharer_and_child(rig);
+        close(rig, pair[first]);
+        let grandchild = rig.fork(child);
+        rig.reload(D);
+        close(rig, pair[second]);
+        rig.run(SECOND / 10);
+        let later = rig.fork(sharer);
+        lose_locks(rig, Fault::Cut);
+        assert!(is_fenced(rig, child) && is_fenced(rig, grandchild), "a member has escaped");
+        assert!(!is_fenced(rig, sharer) && !is_fenced(rig, later));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a member has escaped")]
+fn known_bug_at_version_4_a_restart_forgets_the_closers() {
+    let rig = &mut Rig::new();
+    rig.set_version(Version::V4);
+    let (taker, receiver) = (rig.create(D), rig.create(D));
+    take(rig, taker, Kind::Flock);
+    let child = rig.fork(receiver);
+    for Open { pid, .. } in [child, receiver] {
+        close(rig, Open { pid, ..taker });
+    }
+    lose_locks(rig, Fault::Crash);
+    assert!(is_fenced(rig, child), "a member has escaped");
+}
+
+/// `TL3p`. A script's many commands do not make the family forget the sharer.
+#[test]
+fn a_sharer_whose_child_has_exited_before_it_still_takes_its_descriptors_with_it() {
+    let rig = &mut Rig::new();
+    let [sharer, child] = sharer_and_child(rig);
+    let log = Open { pid: sharer.pid, handle: rig.new_handle(), ..rig.create(D) };
+    rig.call(log, Op::Open { access: 6 }).unwrap();
+    let orphan = Open { pid: rig.fork(child).pid, ..log };
+    rig.kernel.set_parent(orphan.pid, Some(0));
+    let commands: Vec<_> = (0..100).map(|_| rig.fork(sharer)).collect();
+    for process in [child, sharer].into_iter().chain(commands) {
+        close(rig, process);
+        rig.exit(process);
+    }
     lose_locks(rig, Fault::Cut);
-    assert!(is_fenced(rig, child), "the child has escaped its family");
+    assert_eq!(rig.call(orphan, write("stale")), Err(Errno::EIO));
+}
+
+#[test]
+fn an_orphan_without_a_mark_that_closes_the_file_is_a_member_and_gets_one_error() {
+    for fault in [Fault::Cut, Fault::Crash, Fault::LaterCrash] {
+        let rig = &mut Rig::new();
+        let [sharer, child] = sharer_and_child(rig);
+        close(rig, sharer);
+        rig.exit(sharer);
+        rig.kernel.set_parent(child.pid, Some(0));
+        close(rig, child);
+        lose_locks(rig, fault);
+        assert!(is_fenced(rig, child), "{fault:?}");
+        rig.reload(D);
+        assert!(!is_fenced(rig, child), "{fault:?}");
+    }
+}
+
+/// `TL3q`. The locks are on one descriptor, or are lock files in one directory.
+#[test]
+fn each_of_a_holders_two_locks_keeps_its_own_family_through_a_reload() {
+    let change = |rig: &mut Rig, holder: Open, lock: &str, takes: bool| {
+        let mode = if takes { LockMode::Exclusive } else { LockMode::Unlocked };
+        let top = Open { file: FileId::ROOT, handle: rig.new_handle(), ..holder };
+        let name = Name::new(lock.as_bytes()).unwrap();
+        let answer = match lock {
+            "fcntl" => rig.call(holder, set(LockOwner::Range(1), mode)),
+            "flock" => rig.call(holder, set(LockOwner::Flock(holder.handle), mode)),
+            _ if takes => rig.call(top, create(lock)),
+            _ => rig.call(top, Op::Remove { name, directory: false }),
+        };
+        answer.unwrap();
+    };
+    let pairs = [["fcntl", "flock"], ["dovecot-uidlist.lock", "dovecot.index.log.newlock"]];
+    for [first, second] in pairs.into_iter().flat_map(|[a, b]| [[a, b], [b, a]]) {
+        for (fault, frees_a_slot) in
+            [Fault::Cut, Fault::Crash].into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let rig = &mut Rig::new();
+            let (holder, other) = (rig.create(D), rig.create(D));
+            let older = rig.fork(holder);
+            change(rig, holder, first, true);
+            let child = rig.fork(holder);
+            frees_a_slot.then(|| rig.call(other, Op::Release));
+            rig.run(SECOND / 10);
+            change(rig, holder, second, true);
+            rig.reload(D);
+            change(rig, holder, second, false);
+            lose_locks(rig, fault);
+            assert_eq!(
+                [child, older].map(|it| is_fenced(rig, it)),
+                [true, false],
+                "{first}, {fault:?}"
+            );
+        }
+    }
 }
 
 /// `TL3m`.
