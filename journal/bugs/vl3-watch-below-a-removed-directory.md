@@ -29,8 +29,9 @@ The echo directory would have been simpler, but for the false `..`. Dropping the
 
 The event still waits for the file's close, where a local file system raises it at once. No call moves a file's dentry without changing the file system, and the manual says so.
 
-It still never comes if the directory was open and its parent is watched too (VL3e, which is open).
+It still never came if the directory was open and its parent was watched too (VL3e). The parent's echo had then dropped the name already, and an older remedy for that moved the dentry into the echo directory.
+A trace of the notifier showed that its later lookups there no longer moved that dentry, probably because they got a substitute. That remedy now uses the last parent too.
 
 ## Test
 
-Cases VL3 to VL3d, which failed before their fixes.
+Cases VL3 to VL3e, which failed before their fixes.

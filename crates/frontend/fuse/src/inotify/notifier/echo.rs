@@ -170,16 +170,14 @@ impl Echo {
     /// The dentry has a name of the file's own, or is in the echo directory. We must not have it open: the walk may
     /// drop a directory above it, and a dentry that is in use then stays where no path leads.
     fn drop_dentry(&self, (number, kind): (u64, FileType), path: &CStr) -> Result<()> {
-        let number = &number.to_string();
         find(Finding::Truth)?;
         _ = fs::openat2(fs::CWD, path, PATH_ONLY, Mode::empty(), ResolveFlags::NO_SYMLINKS);
-        // An echo may have left a dentry inside a directory just as its name was dropped. The kernel frees
-        // that only by dropping another name, so the directory gets one.
+        // An echo may have left a dentry inside a directory just as its name was dropped.
         if kind == FileType::Directory && is_dropped(path) {
-            _ = look_up(&self.directory, number);
+            _ = sys::open_node(number).map(|dir| drop_children(number, &dir));
         }
         find(Finding::Nothing)?;
-        _ = look_up(&self.directory, number);
+        _ = look_up(&self.directory, number.to_string());
         Ok(())
     }
 
