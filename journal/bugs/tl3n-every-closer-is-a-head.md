@@ -42,6 +42,9 @@ The child was then in no family, and overwrote the next holder's record in four 
 In seed 1372 a sharer wrote after its own unlock, of a lock that another sharer had already given up. The oracle now counts that unlock, as it did a close.
 It also no longer excuses an orphan that has had the lock's descriptor, or that has its holder's mark as its earlier one.
 
+Seeds 0 to 1,599 then passed, and two of the next 1,400 failed. Both are TL3h. In 2335 an orphan under `su` closed the file while no daemon ran, which the oracle now excuses again.
+In 2591 an orphan without a mark wrote through a descriptor that the holder's parent had opened. The oracle has always forbidden that, although no node can tell, and we left it so.
+
 ## Tests
 
 `directed/families.rs` has a test for each of the three ids, and one for the unmarked orphan. Case TL3q runs on real nodes.

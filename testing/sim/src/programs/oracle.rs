@@ -10,7 +10,7 @@
 //!   something to lose in an outage.
 //!
 //! The first rule has the limits that `docs/semantics.md` states. It leaves out an orphan that has never had the
-//! lock's descriptor, and has neither its holder's mark nor another descriptor of its holder's.
+//! lock's descriptor or has failed to close it, and has neither its holder's mark nor another descriptor of its holder's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -95,6 +95,8 @@ pub struct Oracle {
     pub orphans: BTreeSet<ProcessId>,
     /// When each process last had `EIO` for a change.
     told: BTreeMap<ProcessId, Time>,
+    /// No daemon may have seen these.
+    failed_closes: BTreeSet<(ProcessId, Handle)>,
     /// The numbers of the records in each log at the end.
     pub logs: BTreeMap<Target, Vec<u64>>,
 }
@@ -247,9 +249,12 @@ impl Oracle {
                 it == tie.holder
                     || (is_marked && !(is_told && self.births[&it].1 > tenure.held_until))
             };
+            let is_unseen = tenure
+                .description
+                .is_some_and(|it| self.failed_closes.contains(&(deed.process, it)));
             let is_lent = |file: Description| table.lineage(tie.holder).any(|it| it == file.opener);
             if table.lineage(deed.process).any(is_traced)
-                || tenure.holders.contains_key(&deed.process)
+                || (tenure.holders.contains_key(&deed.process) && !is_unseen)
                 || old_file.is_some_and(is_lent)
             {
                 reliances.push(Reliance { tie, holder });
@@ -264,6 +269,9 @@ impl Oracle {
         if deed.has_failed && !matches!(deed.act, Act::Open(_) | Act::Close(_) | Act::Exit) {
             self.ties.entry(deed.process).or_default().iter_mut().for_each(|it| it.is_told = true);
             self.told.insert(deed.process, deed.during.end);
+        }
+        if deed.has_failed && matches!(deed.act, Act::Close(_)) {
+            self.failed_closes.extend(deed.handle.map(|it| (deed.process, it)));
         }
         self.deeds.push(deed);
     }
