@@ -64,8 +64,8 @@ pub(super) struct Family {
     pub needs_search: bool,
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct Head {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Head {
     pub process: ProcessId,
     /// Those born of it later are no members.
     pub until: Instant,
@@ -73,32 +73,23 @@ pub(super) struct Head {
     pub is_done: bool,
     /// The children that it starts after this are no members, and nor are their descendants.
     pub told: Instant,
-    pub ranks: Ranks,
-    /// When it last closed or unlocked the file. Its earlier calls still rely on the lock.
-    left: Serial,
     /// A search has fenced the members that were born of it until then.
     pub searched: Instant,
-    /// The same under an earlier daemon. Those members have their fences, and must not get second ones.
+    pub ranks: Ranks,
+    /// As `searched`, under an earlier daemon. Those members have their fences, and must not get second ones.
+    #[serde(skip)]
     pub spared: Instant,
+    /// When it last closed or unlocked the file. Its earlier calls still rely on the lock.
+    #[serde(skip)]
+    left: Serial,
 }
 
 /// The [newest process](Host::newest_rank) at two of a head's times, if its lock was then lost or in doubt.
 /// Without that, a child that is started in the same tick is taken for a later one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Ranks {
+pub(crate) struct Ranks {
     pub until: Option<u64>,
     pub told: Option<u64>,
-}
-
-/// What the next daemon needs to know of a [`Head`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Part {
-    pub process: ProcessId,
-    until: Instant,
-    is_done: bool,
-    told: Instant,
-    searched: Instant,
-    ranks: Ranks,
 }
 
 impl Family {
@@ -114,15 +105,15 @@ impl Family {
         self.heads.binary_search_by_key(&process, |it| it.process)
     }
 
-    /// What the next daemon must know of a head, if it could not find that or would take it for too much. While a
-    /// lock is held, its taker may take it again, and so counts as having it.
-    fn part(&self, head: &Head) -> Option<Part> {
-        let Head { process, until, is_done, told, searched, ranks, .. } = *head;
-        let has_ended = until < Instant::NEVER;
-        let has_news = has_ended || told < Instant::NEVER || searched > Instant::default();
-        let is_needed =
-            if Some(process) == self.taker { self.lost.is_some() && has_news } else { has_ended };
-        is_needed.then_some(Part { process, until, is_done, told, searched, ranks })
+    /// What to store of a head, if the next daemon could not find it or would take it for too much. While a lock
+    /// is held, its taker may take it again, and so counts as having it.
+    fn to_store(&self, head: &Head) -> Option<Head> {
+        let has_ended = head.until < Instant::NEVER;
+        let has_news =
+            has_ended || head.told < Instant::NEVER || head.searched > Instant::default();
+        let is_taker = Some(head.process) == self.taker;
+        let is_needed = if is_taker { self.lost.is_some() && has_news } else { has_ended };
+        is_needed.then_some(Head { spared: Instant(0), left: Serial(0), ..*head })
     }
 
     /// The latest [birth](super::Sighting::born) that counts as before the end of a head's part. A process that is
@@ -246,7 +237,7 @@ impl Table {
                 let (until, rank) = if is_done { record.loss.told } else { (Instant::NEVER, None) };
                 let (told, (left, searched, spared)) = (until, Default::default());
                 let ranks = Ranks { until: rank, told: rank };
-                let head = Head { process, until, is_done, told, ranks, left, searched, spared };
+                let head = Head { process, until, is_done, told, searched, ranks, spared, left };
                 family.heads.insert(at, head);
                 record.leads.push(id);
             }
@@ -406,32 +397,29 @@ impl Callers {
         self.write().families.get_mut(id).is_at_large = true;
     }
 
-    /// What the next daemon must know of a family's heads.
-    pub fn parts(&self, id: Serial) -> Vec<Part> {
+    /// The heads of a family that must be stored.
+    pub fn heads_to_store(&self, id: Serial) -> Vec<Head> {
         let family = &self.read().families.by_id[&id];
-        family.heads.iter().filter_map(|it| family.part(it)).collect()
+        family.heads.iter().filter_map(|it| family.to_store(it)).collect()
     }
 
     /// The same for one process, and how many heads the family has.
-    pub fn part(&self, id: Serial, process: ProcessId) -> (Option<Part>, usize) {
+    pub fn head_to_store(&self, id: Serial, process: ProcessId) -> (Option<Head>, usize) {
         let family = &self.read().families.by_id[&id];
-        (family.head(process).and_then(|it| family.part(it)), family.heads.len())
+        (family.head(process).and_then(|it| family.to_store(it)), family.heads.len())
     }
 
     /// Takes a head of an earlier daemon. Its exit must be reported.
-    pub fn recall_head(
-        &self,
-        id: Serial,
-        Part { process, until, is_done, told, searched, ranks }: Part,
-    ) {
-        let mut table = self.write();
+    pub fn recall_head(&self, id: Serial, stored: Head) {
+        let (Head { process, searched, .. }, mut table) = (stored, self.write());
         table.add_head(id, process, self.host());
         table.processes.watch(process, self.host()).is_orphan |= self.host().is_orphan(process);
-        if until < Instant::NEVER {
-            table.note_leaving(id, process, is_done, until);
+        if stored.until < Instant::NEVER {
+            table.note_leaving(id, process, stored.is_done, stored.until);
         }
         let head = table.families.get_mut(id).head_mut(process).expect("it was just added");
-        (head.told, head.searched, head.spared, head.ranks) = (told, searched, searched, ranks);
+        *head =
+            Head { told: stored.told, ranks: stored.ranks, searched, spared: searched, ..*head };
     }
 
     /// Notes that a lock is lost. Gives the live heads that still had it. They are now losers, whose fences

@@ -36,7 +36,7 @@ use emberfs_types::Handle;
 
 pub(crate) use changes::{ChangeNumber, PendingChange, PendingChanges};
 pub use families::SharedLock;
-pub(crate) use families::{Part, Taken};
+pub(crate) use families::{Head, Taken};
 pub use host::{Host, HostEvent, ProcessProbe, Unrelated};
 pub use inspections::{Inspection, Search, Sighting};
 pub(crate) use losers::LostChange;

@@ -8,7 +8,7 @@ use emberfs_types::{
 use serde::{Deserialize, Serialize};
 
 use super::{Fence, Locker, Scope, Summary, Unconfirmed, evicted, owed_errors};
-use crate::callers::Part;
+use crate::callers::Head;
 use crate::losses::LossNumber;
 
 /// An entry of the recovery table.
@@ -61,7 +61,7 @@ pub(super) enum RecoveryEntry {
     /// Who took a lost lock that nobody shares, or made a lost lock file in this directory. Since version 5.
     LostOwnLock(FileId, Locker),
     /// A [head](super::heads) of the lock that was taken at this time. Since version 5.
-    Head(VolumeId, Instant, Part),
+    Head(VolumeId, Instant, Head),
 }
 
 /// No file has this number, so a [`RecoveryEntry::Told`] with it is about a whole volume.

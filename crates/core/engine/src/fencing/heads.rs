@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use emberfs_types::{Instant, ProcessId, RecoveryTable, Version, VolumeId};
 
 use super::{Locker, RecoveryEntry, Slot, Writers};
-use crate::callers::{Part, Taken};
+use crate::callers::{Head, Taken};
 
 /// The most heads that a shard stores. That is a sixteenth of the table, so open files and locks keep their room.
 const HEADS_MAX: usize = 32_768;
@@ -17,7 +17,7 @@ const HEADS_MAX: usize = 32_768;
 #[derive(Default)]
 pub(super) struct StoredHeads {
     /// By the time at which their lock was taken, and by process.
-    by_lock: BTreeMap<Instant, BTreeMap<ProcessId, (Part, Slot)>>,
+    by_lock: BTreeMap<Instant, BTreeMap<ProcessId, (Head, Slot)>>,
     last_taken: Instant,
     has_overflowed: bool,
 }
@@ -37,40 +37,40 @@ impl StoredHeads {
 impl<L: RecoveryTable> Writers<L> {
     /// Brings the entries of a lock's heads up to date.
     pub(super) fn store_heads(&mut self, volume: VolumeId, Locker { family, taken, .. }: Locker) {
-        let parts = self.callers.parts(family);
+        let heads = self.callers.heads_to_store(family);
         if let Some(stored) = self.heads.by_lock.get_mut(&taken.at) {
             let is_gone =
-                |it: &_, _: &mut _| parts.binary_search_by_key(it, |it| it.process).is_err();
+                |it: &_, _: &mut _| heads.binary_search_by_key(it, |it| it.process).is_err();
             let gone: Vec<_> = stored.extract_if(.., is_gone).map(|it| it.1.1).collect();
             self.free(gone);
         }
-        for part in parts {
-            self.store_part(volume, taken, part);
+        for head in heads {
+            self.put_head(volume, taken, head);
         }
     }
 
     /// The same for one head, at a cost that does not grow with the family. A head that the family has dropped
     /// keeps its entry until there are many such.
     pub(super) fn store_head(&mut self, volume: VolumeId, locker: Locker, process: ProcessId) {
-        let (part, heads) = self.callers.part(locker.family, process);
-        if self.heads.by_lock.get(&locker.taken.at).is_some_and(|it| it.len() > heads + heads / 8) {
+        let (head, count) = self.callers.head_to_store(locker.family, process);
+        if self.heads.by_lock.get(&locker.taken.at).is_some_and(|it| it.len() > count + count / 8) {
             self.store_heads(volume, locker);
-        } else if let Some(part) = part {
-            self.store_part(volume, locker.taken, part);
+        } else if let Some(head) = head {
+            self.put_head(volume, locker.taken, head);
         }
     }
 
-    fn store_part(&mut self, volume: VolumeId, taken: Taken, part: Part) {
-        let stored = self.heads.by_lock.get(&taken.at).and_then(|it| it.get(&part.process));
-        if self.version < Version::V5 || stored.is_some_and(|it| it.0 == part) {
+    fn put_head(&mut self, volume: VolumeId, taken: Taken, head: Head) {
+        let stored = self.heads.by_lock.get(&taken.at).and_then(|it| it.get(&head.process));
+        if self.version < Version::V5 || stored.is_some_and(|it| it.0 == head) {
             return;
         }
         let count = || self.heads.by_lock.values().map(BTreeMap::len).sum::<usize>();
         let has_room = stored.is_some() || count() < HEADS_MAX;
         let user = taken.user.unwrap_or_default();
         if let Some(slot) = has_room.then(|| self.reserve_for_lock(user)).flatten() {
-            self.put(&slot, &RecoveryEntry::Head(volume, taken.at, part));
-            self.track_head(taken.at, part, slot);
+            self.put(&slot, &RecoveryEntry::Head(volume, taken.at, head));
+            self.track_head(taken.at, head, slot);
         } else if !std::mem::replace(&mut self.heads.has_overflowed, true) {
             tracing::warn!(
                 user,
@@ -86,8 +86,8 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     /// Notes a head's entry, and clears any other. If an earlier daemon left two, it had not answered the later close.
-    pub(super) fn track_head(&mut self, taken: Instant, part: Part, slot: Slot) {
-        let twin = self.heads.by_lock.entry(taken).or_default().insert(part.process, (part, slot));
+    pub(super) fn track_head(&mut self, taken: Instant, head: Head, slot: Slot) {
+        let twin = self.heads.by_lock.entry(taken).or_default().insert(head.process, (head, slot));
         self.free(twin.map(|it| it.1));
     }
 
@@ -100,8 +100,8 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Gives a new family the heads that an earlier daemon has stored for its lock.
     pub(super) fn recall_heads(&self, Locker { family, taken, .. }: Locker) {
-        for (part, _) in self.heads.by_lock.get(&taken.at).into_iter().flat_map(|it| it.values()) {
-            self.callers.recall_head(family, *part);
+        for (head, _) in self.heads.by_lock.get(&taken.at).into_iter().flat_map(|it| it.values()) {
+            self.callers.recall_head(family, *head);
         }
     }
 }

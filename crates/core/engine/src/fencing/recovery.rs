@@ -111,7 +111,7 @@ impl<L: RecoveryTable> Writers<L> {
                     locks.push((volume, Locker { is_own: true, ..completed(locker, None) }, slot));
                 }
                 RecoveryEntry::Left(_, handle) => this.recover_left(handle, slot),
-                RecoveryEntry::Head(_, taken, part) => this.track_head(taken, part, slot),
+                RecoveryEntry::Head(_, taken, head) => this.track_head(taken, head, slot),
                 RecoveryEntry::LostLock(_, locker) => {
                     lost_locks.push((None, completed(locker, None), slot));
                 }
