@@ -119,3 +119,18 @@ We did not build:
   cold. And signals, a killed waiter and a close by another thread would each need what the kernel now does for us.
 - *Preferring waiters on the holder's node.* The grant would still come from the primary, and the last column
   is only 10 to 15 µs longer with eight nodes than with three. That is not worth the order of arrival.
+
+## Why 5,000 turns a second are out of reach
+
+That became the target when a stress test, with three nodes on six cores and no polling, got 700. These are single runs of 4 s on 32 idle cores, with three nodes:
+
+| turns a second | one process | 3 | 30 | 300 |
+| --- | --- | --- | --- | --- |
+| on tmpfs | 5,732 | 3,583 | 2,426 | 2,181 |
+| on disk | 1,368 | | | 483 |
+
+Each turn has an fsync under the lock, so no two turns can share a commit, and one process on the primary's node is the limit. On disk that is far below the target.
+On tmpfs it leaves 25 µs for a turn on another node to wake its process and cross the network four more times. **The target is missed.** [A longer timer](unawaited-records.md#locks-that-have-waiters) has since removed a needless flush.
+
+A holder on the primary's node still waits for a commit at each write, because other nodes have the file open (R2). That is a third more commits in this load. Its lock could name the file in the stream, as another node's does.
+But an unstable write has no replay, so a primary that survived a takeover would need a new rule to fail the others' fsyncs. We did not build that.

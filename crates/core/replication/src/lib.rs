@@ -58,6 +58,7 @@ use emberfs_types::{
     Epoch, Incarnation, Index, Instant, MapRequest, NodeId, Placement, Record, StoreJob, VolumeId,
 };
 
+pub use commit::group_commit::Deferral;
 pub use commit::ship::WINDOW;
 pub use election::handover::Refusal;
 pub use emberfs_types::Ticket;

@@ -70,7 +70,7 @@ impl Primary {
             ahead.sent = fragment.end;
             let changes = vec![Change::Fragmented(Stage::Fragment)];
             let edit = Edit { changes, data: data.slice(fragment) };
-            self.push(edit.encode(), &edit, None, env);
+            self.push(edit.encode(), &edit, None, emberfs_replication::Deferral::Brief, env);
         }
     }
 

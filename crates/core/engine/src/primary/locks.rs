@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use emberfs_lease::{GrantReason, Holder, LockTable};
+use emberfs_replication::Deferral;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Change, Edit, EioCause, Errno, Index, Inode, InodeId, Instant, Journal, Kind, Lock, LockMode,
@@ -102,11 +103,16 @@ impl Locks {
         own.filter(|(.., lock)| lock.mode == LockMode::Exclusive).map(|(inode, ..)| inode)
     }
 
-    /// A lock that conflicts with `lock`, if there is one.
     pub fn has_waiters(&self, inode: InodeId) -> bool {
         self.table.has_waiters(inode)
     }
 
+    /// How long a record of a file's locks may wait. A flush that began between two holders would delay all who queue.
+    pub fn deferral(&self, inode: InodeId) -> Deferral {
+        if self.has_waiters(inode) { Deferral::Long } else { Deferral::Brief }
+    }
+
+    /// A lock that conflicts with `lock`, if there is one.
     pub fn test(&self, inode: InodeId, session: SessionId, lock: &Lock) -> Option<Lock> {
         self.table.test(inode, session, lock)
     }
@@ -383,7 +389,7 @@ impl Primary {
                 || self.next_holder_candidate(inode, env).is_some()
             {
                 let edit = self.record_locks(inode, env);
-                self.append(edit, None, env);
+                self.append_deferred(edit, None, self.locks.deferral(inode), env);
             } else {
                 self.locks.unsettled.remove(&inode);
             }

@@ -174,6 +174,19 @@ fn depose(rig: &mut Rig) {
 const READ: Op = Op::Read { offset: 0, len: 3 };
 
 #[test]
+fn a_lock_passes_down_a_queue_without_starting_a_flush_and_its_unlock_still_ends() {
+    let mut rig = Rig::new();
+    let ([holder, _, rival], waiting) = queue(&mut rig);
+    rig.begin(rival, wait_for_lock(3));
+    rig.run(SETTLE);
+    let (logged, unlocking) = (rig.copy(A).last, rig.begin(holder, unlock(1)));
+    rig.finish(waiting).unwrap();
+    assert_eq!(rig.copy(A).last, logged);
+    rig.run(Duration::from_millis(10));
+    assert_eq!(rig.answer(unlocking), Some(Ok(Reply::Done)));
+}
+
+#[test]
 fn the_next_in_line_gets_lock_and_contents_without_a_commit_and_keeps_them_through_a_takeover() {
     let mut rig = Rig::new();
     // What has been digested is no longer news.

@@ -3,7 +3,7 @@
 //!
 //! A journal has one flush in flight. If a lock or a create started its own flush, the fsync that
 //! follows would wait for two. So such a record gets its position at once, but enters the log only
-//! with the next large record, or when a caller waits for it, or after [`GROUP_COMMIT_DELAY`].
+//! with the next large record, or when a caller waits for it, or when its [`Deferral`] ends.
 //!
 //! Until then it is an ordinary uncommitted record, and is lost if the primary is deposed.
 
@@ -16,9 +16,25 @@ use crate::context::Cx;
 use crate::copy::VolumeCopy;
 use crate::term::Role;
 
-/// Long enough for the calls that lead up to an fsync, even through the mount, and within the limit
-/// of R2.
-const GROUP_COMMIT_DELAY: Duration = Duration::from_micros(500);
+/// How long a small record may wait for one that somebody awaits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deferral {
+    /// Long enough for the calls that lead up to an fsync, even through the mount, and within the
+    /// limit of R2.
+    Brief,
+    /// For a record that holds no change. It spans the time from one holder's unlock to the next
+    /// one's fsync, even on a busy machine (`journal/unawaited-records.md`).
+    Long,
+}
+
+impl Deferral {
+    const fn delay(self) -> Duration {
+        match self {
+            Self::Brief => Duration::from_micros(500),
+            Self::Long => Duration::from_millis(3),
+        }
+    }
+}
 
 /// Large enough for ordinary mail, so that many messages that nobody syncs share one send.
 const SMALL: usize = 16 << 10;
@@ -29,19 +45,18 @@ const RECORDS_MAX: usize = 32;
 #[derive(Default)]
 pub(crate) struct GroupCommit {
     bodies: Vec<Bytes>,
-    /// When the oldest deferred record must enter the log.
+    /// When the deferred records must enter the log.
     until: Instant,
 }
 
 impl VolumeCopy {
     /// Gives a record the next position. The record is deferred if that is allowed, and it is small.
-    pub fn append(&mut self, cx: &mut Cx<'_>, body: Bytes, may_defer: bool) -> Position {
+    pub fn append(&mut self, cx: &mut Cx<'_>, body: Bytes, deferral: Option<Deferral>) -> Position {
         let Some(leading) = self.term.leading_mut() else { panic!("only a primary appends") };
         let GroupCommit { bodies, until } = &mut leading.group_commit;
-        if bodies.is_empty() {
-            *until = cx.now + GROUP_COMMIT_DELAY;
-        }
-        let is_deferred = may_defer && body.len() < SMALL && bodies.len() < RECORDS_MAX;
+        let due = cx.now + deferral.map_or(Duration::ZERO, Deferral::delay);
+        *until = if bodies.is_empty() { due } else { due.min(*until) };
+        let is_deferred = deferral.is_some() && body.len() < SMALL && bodies.len() < RECORDS_MAX;
         bodies.push(body);
         let index = Index(self.log.last().index.0 + bodies.len() as u64);
         if !is_deferred {

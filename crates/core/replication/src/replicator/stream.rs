@@ -6,6 +6,7 @@ use emberfs_types::{
 };
 
 use super::Replicator;
+use crate::Deferral;
 use crate::commit::backpressure::FILL_STOP;
 use crate::copy::VolumeCopy;
 use crate::message::Topic;
@@ -32,13 +33,18 @@ impl<J: Journal> Replicator<J> {
     /// If this node does not serve the volume. Callers bound the memory by checking
     /// [`Self::can_append`] first, but a few small records beyond that limit do no harm.
     pub fn append(&mut self, volume: VolumeId, body: Bytes) -> Position {
-        self.add_record(volume, body, false)
+        self.add_record(volume, body, None)
     }
 
-    /// As [`Self::append`], but a small record waits briefly for a group commit, unless it is
+    /// As [`Self::append`], but a small record waits for a group commit, unless it is
     /// [expedited](Self::expedite).
-    pub fn append_deferred(&mut self, volume: VolumeId, body: Bytes) -> Position {
-        self.add_record(volume, body, true)
+    pub fn append_deferred(
+        &mut self,
+        volume: VolumeId,
+        body: Bytes,
+        deferral: Deferral,
+    ) -> Position {
+        self.add_record(volume, body, Some(deferral))
     }
 
     /// Notes that a caller waits for this record's commit, so the record is no longer deferred.
@@ -55,10 +61,15 @@ impl<J: Journal> Replicator<J> {
         self.cx.is_bulk_only = is_bulk_only;
     }
 
-    fn add_record(&mut self, volume: VolumeId, body: Bytes, may_defer: bool) -> Position {
+    fn add_record(
+        &mut self,
+        volume: VolumeId,
+        body: Bytes,
+        deferral: Option<Deferral>,
+    ) -> Position {
         assert!(body.len() <= RECORD_MAX, "a record of {} bytes", body.len());
         let copy = self.copies.mark_dirty(volume).filter(|copy| copy.serving().is_some());
-        copy.expect("only a serving primary appends").append(&mut self.cx, body, may_defer)
+        copy.expect("only a serving primary appends").append(&mut self.cx, body, deferral)
     }
 
     /// Until when this node may answer from its own state, by its own clock.

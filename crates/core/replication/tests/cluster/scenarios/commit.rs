@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use emberfs_replication::Deferral::{Brief, Long};
 use emberfs_types::{Epoch, LEASE_TERM};
 
 use super::{
@@ -84,12 +85,29 @@ fn a_record_that_is_expedited_leaves_no_timer_of_its_group_commit() {
     world.run(ms(550));
     let wait = world.act(A, |core, now| {
         core.turn(now);
-        let index = core.append_deferred(V, emberfs_types::Edit::default().encode()).index;
+        let index = core.append_deferred(V, emberfs_types::Edit::default().encode(), Brief).index;
         let deferred = core.turn(now);
         core.expedite(V, index);
         (deferred - now, core.turn(now) - now >= ms(10))
     });
     assert_eq!(wait, Some((Duration::from_micros(500), true)));
+}
+
+#[test]
+fn a_record_that_may_wait_long_delays_no_other() {
+    for (deferrals, micros) in [([Long, Long], 3000), ([Long, Brief], 500), ([Brief, Long], 500)] {
+        let mut world = running();
+        world.write_interval = None;
+        world.run(ms(550));
+        let wait = world.act(A, |core, now| {
+            core.turn(now);
+            for deferral in deferrals {
+                core.append_deferred(V, emberfs_types::Edit::default().encode(), deferral);
+            }
+            core.turn(now) - now
+        });
+        assert_eq!(wait, Some(Duration::from_micros(micros)));
+    }
 }
 
 #[test]
