@@ -17,20 +17,20 @@ use crate::ranges::KeyRanges;
 use crate::stage::Stored;
 use crate::{Batch, Rows, View, changes};
 
-/// Adds items to a copy that has no row of their inodes, as a new copy has not. Returns false, and does
-/// nothing, if it has one. This takes three seeks, where [`item`] takes one or two for each file.
-pub fn add_if_new(
-    view: &impl View,
-    batch: &mut impl Batch,
-    volume: VolumeId,
-    items: &[Item<Stored>],
-) -> Result<bool, Damage> {
+/// Whether the copy has no row of these items' inodes, as a new copy has not. This takes three seeks, where
+/// [`item`] takes one or two for each file.
+pub fn are_new<E>(view: &impl View, volume: VolumeId, items: &[Item<E>]) -> Result<bool, Damage> {
     let Some((first, last)) = items.first().zip(items.last()) else { return Ok(true) };
     for keys in key::files(volume, &(first.inodes().start..last.inodes().end)) {
         if view.scan(key::borrow(&keys)).next()?.is_some() {
             return Ok(false);
         }
     }
+    Ok(true)
+}
+
+/// Adds items that [are new](are_new).
+pub fn add_new(batch: &mut impl Batch, volume: VolumeId, items: &[Item<Stored>]) {
     // A medium takes rows fastest in the order of their keys, so each table has its own pass.
     for item in items {
         let mut put =
@@ -61,7 +61,6 @@ pub fn add_if_new(
             batch.put(&key::extent(volume, *id, extent.span.end), &extent.row);
         }
     }
-    Ok(true)
 }
 
 /// Applies an item, but keeps the copy's rows in the `unchanged` ranges. Returns the ranges in which

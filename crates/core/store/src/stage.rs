@@ -4,6 +4,8 @@
 //! kept in *staged batches*, under separate keys. So only rows are written twice, and the copy
 //! stays unchanged for as long as the import could still lose its source.
 //!
+//! A copy that has forfeited its old state has nothing to protect, so its chunks may [`bypass`] the stage.
+//!
 //! A staged batch owns its blobs. It is unpacked or discarded in the same atomic batch that removes
 //! it, so each is processed exactly once, even across a crash.
 
@@ -14,6 +16,7 @@ use emberfs_types::{Damage, Index, InodeId, MetaKey, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::{Body, Item, Page, Run, Unread};
+use crate::cold::Seeded;
 use crate::extent::Extent;
 use crate::lost::LostRanges;
 use crate::{Batch, Rows, View, import, key};
@@ -45,21 +48,13 @@ pub struct Stored {
 impl StagedRows {
     /// Adds a chunk to `batch`, as staged batches numbered from `first` on. Returns the next number.
     pub fn pack(batch: &mut impl Batch, body: Body, first: u64) -> u64 {
-        let mut seeded = body.seeded.rows.into_iter().peekable();
-        let mut items = body.items.into_iter().map(|item| {
-            let mut item = store(batch, body.volume, item);
-            while let Item::File { id, extents, .. } = &mut item
-                && let Some((_, extent)) = seeded.next_if(|(inode, _)| inode == id)
-            {
-                extents.push(extent);
-            }
-            item
-        });
+        let mut items = store_all(batch, body.volume, body.items, body.seeded);
         let next_few = || Some(items.by_ref().take(ITEMS_PER_BATCH).collect::<Vec<_>>());
         let lots = std::iter::from_fn(next_few).take_while(|items| !items.is_empty());
         let parts = lots.map(StagedContents::Items).chain(body.metadata.map(StagedContents::Meta));
         let staged_batches: Vec<_> =
             parts.map(|contents| Self { contents, unread: body.unread.clone() }).collect();
+        drop(items);
         for (number, staged_rows) in (first..).zip(&staged_batches) {
             batch.put(&key::staged_rows(body.volume, number), &key::encode(staged_rows));
         }
@@ -96,8 +91,11 @@ impl StagedRows {
             StagedContents::Items(items) => {
                 // Only the first item may continue an inode of the batch before.
                 let (first, rest) = items.split_at(items.len().min(1));
-                let is_added = !has_lost_rows && import::add_if_new(view, batch, volume, rest)?;
-                for it in if is_added { first } else { items } {
+                let are_new = !has_lost_rows && import::are_new(view, volume, rest)?;
+                if are_new {
+                    import::add_new(batch, volume, rest);
+                }
+                for it in if are_new { first } else { items } {
                     described.extend(import::item(
                         view,
                         batch,
@@ -136,6 +134,42 @@ impl StagedRows {
         });
         files.flat_map(|(id, extents)| extents.iter().map(move |extent| (id, extent)))
     }
+}
+
+/// Whether all of a chunk could be put in place at once, in a copy that has lost no rows. It must only add rows,
+/// but for its first item, which may continue an inode of the chunk before.
+pub fn only_adds(view: &impl View, body: &Body) -> Result<bool, Damage> {
+    Ok(body.metadata.is_none()
+        && body.unread.lost.is_empty()
+        && import::are_new(view, body.volume, body.items.get(1..).unwrap_or_default())?)
+}
+
+/// Adds to `batch` a chunk that [only adds](only_adds), without staging it.
+pub fn bypass(view: &impl View, batch: &mut impl Batch, body: Body) -> Result<(), Damage> {
+    let items: Vec<_> = store_all(batch, body.volume, body.items, body.seeded).collect();
+    let Some((first, rest)) = items.split_first() else { return Ok(()) };
+    import::item(view, batch, body.volume, first, &body.unread.unchanged, false)?;
+    import::add_new(batch, body.volume, rest);
+    Ok(())
+}
+
+/// Stores a chunk's contents, and gives each item all its extents.
+fn store_all(
+    batch: &mut impl Batch,
+    volume: VolumeId,
+    items: Vec<Item<Run>>,
+    seeded: Seeded,
+) -> impl Iterator<Item = Item<Stored>> {
+    let mut seeded = seeded.rows.into_iter().peekable();
+    items.into_iter().map(move |item| {
+        let mut item = store(batch, volume, item);
+        while let Item::File { id, extents, .. } = &mut item
+            && let Some((_, extent)) = seeded.next_if(|(inode, _)| inode == id)
+        {
+            extents.push(extent);
+        }
+        item
+    })
 }
 
 fn store(batch: &mut impl Batch, volume: VolumeId, item: Item<Run>) -> Item<Stored> {

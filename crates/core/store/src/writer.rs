@@ -20,7 +20,7 @@ use crate::digest::Digest;
 use crate::extent::Extent;
 use crate::lost::{CopyRow, LostRows};
 use crate::retention::Retention;
-use crate::stage::{ITEMS_PER_BATCH, StagedRows};
+use crate::stage::{self, ITEMS_PER_BATCH, StagedRows};
 use crate::suspects::{self, Inspection};
 use crate::{Batch, Fault, Medium, Move, OwnBytes, Reader, Reread, View, import, key, patch};
 
@@ -244,7 +244,17 @@ impl<M: Medium> Writer<M> {
                 None => row.stored.resume.map_or(0, |point| point.batches),
             };
             let progress = body.progress.filter(|_| !last);
-            let staged_batches = StagedRows::pack(&mut batch, body, first);
+            // All before this chunk is in place, and the copy cannot be read until the rest is too.
+            let is_forfeited = row.stored.incomplete == Some(snapshot.index)
+                && body.follows.is_some()
+                && this.unstaged.get(&volume) == Some(&first)
+                && row.lost.is_empty();
+            let staged_batches = if is_forfeited && stage::only_adds(&medium.view(), &body)? {
+                stage::bypass(&medium.view(), &mut batch, body)?;
+                first
+            } else {
+                StagedRows::pack(&mut batch, body, first)
+            };
             row.stored.resume = progress.map(|it| it.point(snapshot, staged_batches));
             this.commit(batch, volume, row)?;
             if last {

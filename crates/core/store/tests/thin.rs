@@ -210,6 +210,40 @@ fn a_copy_that_gives_up_its_state_for_a_thin_import_stays_thin_after_a_catch_up(
 }
 
 #[test]
+fn a_new_copy_that_has_forfeited_stages_no_more_rows_and_survives_a_crash_at_any_chunk() {
+    let (mut imported, mut bypassed) = (0, 0);
+    for seed in 0..60 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut history = History::random(&mut rng, 80);
+        let (mut full, disk) = (digest(&history), MemoryMedium::new());
+        let mut copy = Worker::open(disk.clone()).unwrap();
+        full.set_chunk_bytes(rng.random_range(1..2000));
+        let wanted = Wanted { resume: Some(ResumePoint::default()), ..Wanted::default() };
+        let chunks = export(&mut full, wanted);
+        let staged_batches = || disk.keys().iter().filter(|key| key[0] == b's').count();
+        for chunk in &chunks[..rng.random_range(chunks.len() / 2..chunks.len())] {
+            copy.run(StoreJob::Forfeit(VOLUME));
+            stage(&mut copy, std::slice::from_ref(chunk));
+            (imported, bypassed) = (imported + 1, bypassed + usize::from(staged_batches() == 0));
+            if rng.random_bool(0.3) {
+                disk.sync();
+            }
+        }
+
+        disk.crash();
+        let (mut copy, known) = (Worker::open(disk).unwrap(), history.end());
+        history.grow(&mut rng, 20);
+        full.run(history.after(known));
+        let resume = stored(&copy).resume.or(wanted.resume);
+        import(&mut copy, &mut full, Wanted { resume, ..wanted });
+        history.check(&copy.reader(), history.records.len());
+        assert_eq!(copy.scrub_all(), []);
+    }
+    // Each import's first chunk is staged, and so are those with metadata.
+    assert!(2 * bypassed > imported, "{bypassed} of {imported}");
+}
+
+#[test]
 fn a_thin_copy_that_imports_everything_keeps_the_last_sound_version_of_its_bytes() {
     let mut history = History::default();
     let file = history.create(Kind::File);
