@@ -251,6 +251,26 @@ fn only_a_failed_return_delays_an_owners_next() {
 }
 
 #[test]
+fn an_owner_that_goes_away_during_its_return_is_taken_back_as_soon_as_it_answers() {
+    for is_back_before_it_is_given_up in [false, true] {
+        let mut primary = Primary::new(12, true);
+        let seat = primary.lend(B);
+        primary.down.clear();
+        assert_eq!(replacement(primary.next_order(1)), (seat.node, B));
+        primary.begin(B);
+        primary.down.push(B);
+        assert_eq!(primary.next_order(4), None);
+        if is_back_before_it_is_given_up {
+            primary.down.clear();
+            assert_eq!(primary.next_order(1), None);
+        }
+        primary.abandon();
+        primary.down.clear();
+        assert_eq!(replacement(primary.next_order(1)), (seat.node, B));
+    }
+}
+
+#[test]
 fn a_primary_makes_a_few_thin_copies_at_a_time_and_rebuilds_none_that_wait() {
     let Primary { mut planner, members, mut copy, .. } = Primary::new(12, false);
     copy.replicas[0].live = false;

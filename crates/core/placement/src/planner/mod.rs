@@ -60,6 +60,14 @@ struct Rebuild {
     leaving: NodeId,
     joining: NodeId,
     began: Instant,
+    /// Whether the joining node has been seen to be away or sick since.
+    has_lapsed: bool,
+}
+
+impl Rebuild {
+    const fn new(leaving: NodeId, joining: NodeId, began: Instant) -> Self {
+        Self { leaving, joining, began, has_lapsed: false }
+    }
 }
 
 /// One node's planner.
@@ -76,7 +84,8 @@ pub struct Planner {
     bare: BTreeMap<(VolumeId, NodeId), Instant>,
     /// The nodes on which a new copy failed, and until when no other is placed there.
     avoided: BTreeMap<NodeId, Instant>,
-    /// Those among them that failed to take their own seat back. Any other failure does not delay that.
+    /// Those among them that failed to take their own seat back, although they were never away. Any other
+    /// failure does not delay that.
     failed_owners: BTreeSet<NodeId>,
     building: BTreeMap<VolumeId, Rebuild>,
     /// From when until when each of these volumes waits to hear of its unfinished copy again.
@@ -211,12 +220,13 @@ impl Planner {
                 self.awaiting.remove(&copy.volume);
                 self.avoided.remove(&node);
             }
-            let Some(&rebuild) = ordered.get(&copy.volume) else { continue };
+            let Some(mut rebuild) = ordered.get(&copy.volume).copied() else { continue };
+            rebuild.has_lapsed |= self.failing.contains_key(&rebuild.joining);
             if copy.joining.is_some() {
                 self.building.insert(copy.volume, rebuild);
             } else if copy.replicas.iter().all(|it| it.node != rebuild.joining) {
                 self.avoided.insert(rebuild.joining, now + AVOID_TIME);
-                let owner = copy.thin_seat.map(|seat| seat.owner);
+                let owner = copy.thin_seat.filter(|_| !rebuild.has_lapsed).map(|seat| seat.owner);
                 self.failed_owners.extend(owner.filter(|&it| it == rebuild.joining));
                 let wait = self.grace.min((now - rebuild.began) / WAIT_SHARE);
                 self.awaiting
@@ -248,8 +258,7 @@ impl Planner {
         if leaving == joining {
             return Some(Order::FillIn(copy.volume));
         }
-        self.building
-            .insert(copy.volume, Rebuild { leaving: owner_of(leaving), joining, began: now });
+        self.building.insert(copy.volume, Rebuild::new(owner_of(leaving), joining, now));
         Some(Order::Step(copy.volume, Step::Replace { leaving, joining }))
     }
 

@@ -38,7 +38,7 @@ impl Planner {
             let neighbour = staying.find(|&it| fleet.share_domain(it, joining));
             (leaving, joining, Order::Lend { volume: copy.volume, leaving, joining, neighbour })
         };
-        self.building.insert(copy.volume, Rebuild { leaving, joining, began: now });
+        self.building.insert(copy.volume, Rebuild::new(leaving, joining, now));
         Some(order)
     }
 
