@@ -96,9 +96,15 @@ impl VolumeCopy {
         let is_content = self.serving().is_some_and(|it| {
             it.replacement.is_none() && it.peers.iter().all(|peer| peer.is_in_sync(cx))
         });
-        let earlier = self.unfinished_copy(cx.now).filter(|_| is_content);
-        let needed = earlier.map_or(cx.now, |it| it.needed);
-        self.unfinished = Some(Unfinished { node, progress, heard: cx.now, needed });
+        let earlier = self.unfinished_copy(cx.now);
+        let needed = earlier.filter(|_| is_content).map_or(cx.now, |it| it.needed);
+        let report = Unfinished { node, progress, heard: cx.now, needed };
+        // Of several, the one that is being filled counts, or else the one that has got furthest.
+        let worth = |it: &Unfinished| {
+            (self.serving().is_some_and(|own| own.is_learner(it.node)), it.progress.sent_bytes)
+        };
+        let better = earlier.filter(|it| it.node != node && worth(it) >= worth(&report));
+        self.unfinished = Some(Unfinished { needed, ..better.unwrap_or(report) });
         // The planner of a drain has had time to carry on.
         if cx.now - needed >= REPORT_TERM {
             cx.send(node, self.volume, Topic::Unwanted);

@@ -3,7 +3,7 @@
 use emberfs_types::{Event, NodeId, StoreEvent};
 
 use super::{V, expect_primary, running, status};
-use crate::world::{A, B, C, D, World, ms};
+use crate::world::{A, B, C, D, E, World, ms};
 
 fn replace(world: &mut World, primary: NodeId) {
     world.act(primary, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
@@ -46,6 +46,18 @@ fn the_next_primary_hears_of_a_rebuild_which_goes_on_from_the_same_source() {
     finish(&mut world);
     assert!(status(&world, A).bytes_exported < whole * 11 / 10);
     assert_eq!((status(&world, B).bytes_exported, status(&world, B).unfinished), (0, None));
+}
+
+#[test]
+fn of_two_unfinished_copies_the_planner_hears_of_the_one_that_has_got_further() {
+    let (mut world, _) = interrupted();
+    world.crash(C);
+    world.node(E).job_time = ms(20);
+    world.act(B, |core, now| core.replace_copy(now, V, C, E)).unwrap().unwrap();
+    world.run_until(ms(10_000), |world| status(world, B).unfinished == Some(E)).unwrap();
+    world.act(B, |core, _| core.cancel_replacement(V, E)).unwrap();
+    world.run(ms(2000));
+    assert_eq!(world.run_until(ms(5000), |it| status(it, B).unfinished != Some(D)), None);
 }
 
 #[test]
