@@ -4,8 +4,6 @@ The independent test of the repairs of XC1 to XC5 found this at 1da62544. The re
 
 A node started on a new disk with a revoked certificate, and got a new one by `keys reload`. Its peers went on ignoring it until it was reloaded.
 
-`twin::tenancy` keeps the certificate of the daemon's start, and `keys reload` does not replace that one.
+`twin::tenancy` kept the certificate of the daemon's start, and `keys reload` did not replace that one. It now does, and the node takes its tenure as it would after a restart.
 
-It is open, and no fix has been tried. `apply_keys` could tell the tenancy whether the node is revoked, and have it check again. We keep the repair of XC1, since there a revoked server stopped a sound one.
-
-Case YC1 shows it.
+Case YC1 and a test of `Tenancy` check that.

@@ -80,15 +80,18 @@ pub fn tenancy(
 ) -> Option<Tenancy> {
     let server = server?;
     let has_caught_up = recovery.copies.values().any(|copy| copy.caught_up.is_some());
-    let mut tls = tls.cloned();
-    let revokes = move |list: &[u8]| {
+    matches!(config.map, Location::Etcd(_))
+        .then(|| Tenancy::new(server, has_caught_up).unless_revoked(revokes(tls.cloned())))
+}
+
+/// Takes each list of revocations, and says whether this certificate has been revoked by then.
+pub fn revokes(mut tls: Option<Tls>) -> impl FnMut(&[u8]) -> bool {
+    move |list| {
         tls.as_mut().is_some_and(|tls| {
             tls.offer_revocations(list);
             tls.status().is_revoked
         })
-    };
-    matches!(config.map, Location::Etcd(_))
-        .then(|| Tenancy::new(server, has_caught_up).unless_revoked(revokes))
+    }
 }
 
 #[test]

@@ -340,6 +340,18 @@ impl Service {
     pub fn restore_revocations(&self, stale: Vec<u8>, latest: Vec<u8>) {
         self.shared.lock().write_back = Some((stale, latest));
     }
+
+    /// The node has a new certificate. `revokes` is as in [`Tenancy::unless_revoked`](crate::Tenancy::unless_revoked),
+    /// and `list` is the latest list of revocations.
+    pub fn change_certificate(
+        &self,
+        revokes: impl FnMut(&[u8]) -> bool + Send + 'static,
+        list: &[u8],
+    ) {
+        if let Some(tenancy) = &mut *crate::restore::lock(&self.shared.known.tenancy) {
+            tenancy.change_certificate(Box::new(revokes), list);
+        }
+    }
 }
 
 impl Drop for Service {

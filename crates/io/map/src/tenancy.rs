@@ -36,6 +36,12 @@ impl Tenancy {
         Self { revokes: Box::new(revokes), ..self }
     }
 
+    /// Judges by a new certificate, as a restart would. `list` is the latest list of revocations.
+    pub(crate) fn change_certificate(&mut self, revokes: Revokes, list: &[u8]) {
+        self.revokes = revokes;
+        self.note_revocations(list);
+    }
+
     pub(crate) fn note_revocations(&mut self, list: &[u8]) {
         // The list is read again and again while the watch is down, and checking it is slow.
         if self.may_take_over {
@@ -87,10 +93,14 @@ mod tests {
     }
 
     #[test]
-    fn a_revoked_server_takes_nothing_over() {
+    fn a_revoked_server_takes_nothing_over_until_it_has_a_new_certificate() {
         let mut tenancy = Tenancy::new(OWN, false).unless_revoked(|list| list == b"own");
         tenancy.note_revocations(b"own");
         assert_eq!(tenancy.check(Some(OTHER)).unwrap(), None);
+        tenancy.change_certificate(Box::new(|list| list == b"own"), b"own");
+        assert_eq!(tenancy.check(Some(OTHER)).unwrap(), None);
+        tenancy.change_certificate(Box::new(|list| list == b"new"), b"own");
+        assert!(tenancy.check(Some(OTHER)).unwrap() > Some(OTHER));
     }
 
     #[test]

@@ -19,6 +19,7 @@ use tracing::{info, warn};
 
 use super::Coordinator;
 use crate::core::wire::{Control, Wire};
+use crate::twin;
 
 /// How often a node that knows of revocations tells its peers.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
@@ -124,6 +125,7 @@ impl Coordinator {
         for list in [&keys.tls.revocations().pem].into_iter().chain(&keys.in_map) {
             tls.offer_revocations(list);
         }
+        self.map.change_certificate(twin::revokes(Some(tls.clone())), &tls.revocations().pem);
         keys.tls = tls;
         self.apply_keys();
         Ok(())
