@@ -3,7 +3,7 @@
 Dovecot runs this as a service: see routing.conf. The arguments are the ports on which the servers pass
 connections to each other, IMAP's first. EMBERFS_NODE and EMBERFS_HOSTS are as for route.lua.
 
-It keeps one IMAP connection to each server, without logging in, and sends a NOOP every second. A server that
+It keeps one IMAP connection to each server, without logging in, and sends a NOOP twice a second. A server that
 does not answer is listed in the file emberfs-down in Dovecot's base_dir, and its users are then served here.
 A server that has lost its power resets no connection, so this resets them with `ss`, and the clients reconnect.
 
@@ -25,18 +25,19 @@ import sys
 import termios
 from pathlib import Path
 
-ROUND_MS = 1000
+ROUND_MS = 500
 # After this many rounds without an answer, a server gets no new connections.
-DOWN_AFTER = 2
-# Its connections are ended once its kernel has acknowledged nothing for this long, which is about a takeover.
-DEAD_AFTER = 3
+DOWN_AFTER = 4
+# Its connections are ended once its kernel has acknowledged nothing for this long. The map then names its volumes' next
+# primaries, so its clients log in during the last second of the takeover.
+DEAD_AFTER = 4
 # Or once its Dovecot has been silent for this long. One that is only busy must not lose its clients.
-HUNG_AFTER = 15
+HUNG_AFTER = 30
 # They are ended again for so many rounds, for those that were begun just then.
-ENDING_ROUNDS = 3
+ENDING_ROUNDS = 6
 # A Dovecot that was told to stop answers old connections for 30 s more, so they are renewed after this many rounds.
-# Dovecot logs each, so with over 100 servers it is once in a round for every ten of them.
-RENEW_AFTER = 10
+# Dovecot logs each, so a large fleet renews only so many in a round, on average.
+RENEW_AFTER, RENEWALS_MAX = 20, 5
 
 DOWN_FILE = Path("emberfs-down")
 # A service reports to Dovecot's master through this descriptor, which the master closes at a stop or a reload.
@@ -82,7 +83,7 @@ class Server:
         except OSError:
             self.reconnect()
         # TCP backs off, and would find a server that has returned only minutes later.
-        if self.unacknowledged > ENDING_ROUNDS + DEAD_AFTER and self.unacknowledged % 2 == 0:
+        if self.unacknowledged > ENDING_ROUNDS + DEAD_AFTER and self.unacknowledged % 4 == 0:
             self.reconnect()
 
     def take_answer(self) -> None:
@@ -141,7 +142,7 @@ def watch(ports: list[int], master: "select.poll") -> None:
         others = [server for server in servers.values() if server is not own]
         for server in others:
             server.ask(counts_silence=own.unanswered == 0)
-        if rounds % max(RENEW_AFTER, len(servers) // RENEW_AFTER) == 0:
+        if rounds % max(RENEW_AFTER, len(servers) // RENEWALS_MAX) == 0:
             for server in others:
                 if server.unanswered == 0:
                     server.reconnect()
