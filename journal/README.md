@@ -110,6 +110,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Full and slow disks: carry on without them](sick-disks.md)
 - [Stragglers: a slow primary hands over](stragglers.md)
 - [Seal early, vote late](sealing-early.md)
+- [A shorter term when a takeover would be slow](short-terms.md)
 - [The primary's view of a volume](volume-tail.md)
 - [The shared area: where the contents of files live](shared-area.md)
 - [Cleaning segments](cleaning.md)

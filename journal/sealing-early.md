@@ -28,17 +28,11 @@ Each figure is one run of a build without LTO, on a busy machine.
 
 With [the mirror](one-flush.md) too, BJ4 took 3.6 and 3.8 s. At flushes of 300 ms it took 4.4 s, and at 400 calls failed again (case BJ4b). Those runs also had the last column's change, which does next to nothing on loopback.
 
-**So neither bug is closed.** What is left of TC6 is the vote's way, a probe, the no-op record, the renewal of the session and the call with its commit. The route already asks the candidate while it waits.
+**So that closed neither bug.** In the last column the winner streams its no-op record at once to a voter whose log ends where its own does. [That was taken later, with a shorter term](short-terms.md).
 
-## Not taken: no first probe
-
-In the last column the winner streams its no-op record at once to a voter whose log ends where its own does. That saves a round trip in every takeover and handover, and TC6 then begins at about 200 ms instead of 180.
-[sealing-early.patch](sealing-early.patch) has it. Among close sites it gains 1 ms, and one test fails with it: in `a_logged_write_that_has_been_given_up_does_not_turn_up_when_there_is_room` the replicas' journals fill 17 records before the primary's.
-We think that a replica writes its metadata once more, but did not confirm it.
-
-With the patch, seed 39 of `changes_of_unknown_outcome_hold_up_no_call_once_there_is_a_primary` failed too. That is the simulator's fault, and any change of timing can show it: a slow closer may rest for 24 s after an error, and a run waited only 20 s for its processes to end. It now waits until a second after such a rest.
+With it, seed 39 of `changes_of_unknown_outcome_hold_up_no_call_once_there_is_a_primary` once failed. That was the simulator's fault, and any change of timing could show it: a slow closer might rest for 24 s after an error, and a run waited only 20 s for its processes to end. It now waits until a second after such a rest.
 
 ## An attack
 
 An independent test made 21 takeovers on real nodes. Between 1.9 and 2.9 s into each, it killed or paused the voter or the candidate, or woke the primary. None of 50,000 reads was stale.
-Its build had the patch. It did not rewind a disk between the seal and the vote.
+Its build skipped the first probe. It did not rewind a disk between the seal and the vote.

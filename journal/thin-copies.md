@@ -117,6 +117,14 @@ In 5985 a copy learned a membership from the map, and a late message about the o
 In 10011 the storm was wrong: it emptied two members' disks, since only the disks named one of them. Someone else checked that change to the test.
 By our reading, an incomplete primary that imports its own no-op record could reach the state of seed 1451 without any thin copy. No test has shown that.
 
+Two of 1,600 seeds of `--thin --packs` lost nothing, but missed the simulator's minute for a rebuild. We had put both down to tiny chunks. Their traces showed three faults, each of which now has a test of its own.
+
+| seed | what happened | now |
+| --- | --- | --- |
+| 1222 | A former thin copy that was given a full seat first caught up, and then imported everything. A learner tells its condition only once its log connects. | A learner of unknown condition is told at once that it may lack nothing. |
+| 1222, with later timing | An owner was cut off during its return, and was then passed over for 30 s. In that time the loss of T's site stops the volume. | Only an owner that fails without having been away has to wait. |
+| 45 | Two nodes had unfinished copies, and the planner heard of whichever had reported last. It chose the one with 0.6 MB over the one with 4.5. | It hears of the one that is being filled, or else of the one that has got furthest. |
+
 ## On real nodes
 
 These runs had a busy machine, volumes of few files, and seats lent after 1 to 5 s.
@@ -156,10 +164,9 @@ Leaving that out was measured later, when the machine's host was quieter, in thr
 | | importer, µs a file | files a second |
 | --- | --- | --- |
 | as in the last row above | 3.4 to 3.8 | 238,000; 233,000; 259,000 |
-| [The patch](thin-copies.patch): a copy that has forfeited stages no chunk that only adds rows | 2.2 to 2.3 | 253,000; 288,000; 276,000 |
+| A copy that has forfeited stages no chunk that only adds rows | 2.2 to 2.3 | 253,000; 288,000; 276,000 |
 
-**That patch is not in the tree.** The store's tests and 300 seeds of `--thin` pass with it, and `fsck` agreed after T or a replica was killed around an import. But nobody else has tried it on real nodes.
-Raising the limit on RocksDB's writes tenfold made no clear difference. Four nodes on that machine, on tmpfs and with the patch, then lent the seat of a volume with a million files:
+Raising the limit on RocksDB's writes tenfold made no clear difference. Four nodes on that machine, on tmpfs, then lent the seat of a volume with a million files:
 
 | beside | files a second | the fsyncs' p99 before, meanwhile and after, ms | p99 in each second; the loan begins in the eighth |
 | --- | --- | --- | --- |
@@ -167,8 +174,8 @@ Raising the limit on RocksDB's writes tenfold made no clear difference. Four nod
 | 1,000 fsyncs a second | 229,000 | 0.34, **1.38**, 0.31 | 0.4 0.3 0.3 0.3 0.4 0.3 0.3 0.6 0.4 2.3 1.8 0.5 0.6 0.3 0.3 |
 | the same | 221,000 | 0.29, **1.26**, 0.32 | 0.3 0.2 0.3 0.3 0.2 0.3 0.3 0.3 0.9 1.7 1.6 0.5 0.6 0.3 0.3 |
 
-So the rate is met with the patch, but **the p99 rises by 1 ms, where the aim was 0.5.** At 128 bytes a file the transfer is just below `rebuild_floor_mb`, so the pacer cannot slow it. We have not found which thread delays the fsyncs.
-Files with more extents, and a volume of the target's 7.5 million files, have not been timed. With four busy cores for all the nodes, and without the patch, the rate was 60,000.
+So the rate is met, but **the p99 rises by 1 ms, where the aim was 0.5.** At 128 bytes a file the transfer is just below `rebuild_floor_mb`, so the pacer cannot slow it. We have not found which thread delays the fsyncs.
+Files with more extents, and a volume of the target's 7.5 million files, have not been timed. With four busy cores for all the nodes, and with staging, the rate was 60,000.
 
 A primary makes four thin copies at a time. They share one rate, so 48 at once would all be seated at the end, and would each pin a snapshot until then.
 
@@ -198,7 +205,5 @@ The longest fsync took 2.9 s, which is one takeover, after that death. The noise
    Four nodes cannot use rule 13, since two are too few to give up the other two.
 3. A thin copy's own bare or damaged state is not reported to its primary.
 4. A rebuild that is already under way for the absent copy, as after `node drain`, keeps its seat from being lent. One that replaces T keeps a failed T from being replaced by another thin copy.
-5. A former thin copy that is given a full seat first catches up, and then imports everything. With tiny chunks that made one seed in 1,500 of `--thin --packs` miss the simulator's minute for a rebuild.
-   In a later 100, seed 45 missed it too: a full copy with 4 KB chunks was still gaining on the writers. Neither lost anything.
-6. Like any copy, an owner catches up only in a round without writes if the primary's history holds less than a record.
-7. The round numbers of rule 10 could replace the refusal to let a full copy rejoin in the same epoch.
+5. Like any copy, an owner catches up only in a round without writes if the primary's history holds less than a record.
+6. The round numbers of rule 10 could replace the refusal to let a full copy rejoin in the same epoch.

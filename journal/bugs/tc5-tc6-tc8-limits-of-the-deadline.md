@@ -14,7 +14,7 @@ Nor can the change wait for its reply, which must follow the commit. So we thoug
 In the logs, the election was won 0.12 s after the voter's promise had ended, and the winner served two round trips later. The writers on the third node had failed 0.1 s before that, when their primary had been silent for 4 s.
 
 A later limit would not save them. They still needed the news, a renewal, their call and its commit, which are three and a half round trips. That ends about 4.5 s after the pause, and their writes had begun up to 0.5 s before it.
-A fix must take round trips out of the takeover. We did not try that. The test saw no error at 100 ms, which the manual now gives as the limit.
+A fix must take round trips out of the takeover, or begin it sooner. [A later one did both](../short-terms.md).
 
 ## A call waits for a primary, and then for its frozen daemon (TC8)
 

@@ -2,6 +2,7 @@
 """The journals are on ext4, and every flush of all three takes MS milliseconds longer. The variant is WHAT-MS.
 
 takeover  The primary dies. Another node's next change should wait for the takeover, and succeed.
+loaded    The same, but a process has been writing and syncing, so the disks are known to be slow.
 writes    Three processes write and sync for 12 s. None should get an error.
 
 The control slows no disk. (On tmpfs a marker needs no flush, so `dev slow` costs only one there.)
@@ -39,7 +40,9 @@ def case():
         while time.monotonic() < began + 12 and attempt(lambda: (os.write(files[n], bytes(4000)), os.fsync(files[n]))):
             time.sleep(0.013 * n)
 
-    if what == "takeover":
+    for _ in range(12 * (what == "loaded")):
+        os.write(files[0], bytes(4000)), os.fsync(files[0])
+    if what != "writes":
         cluster.fault("kill 1")
         began = time.monotonic()
         rig.eventually(lambda: attempt(lambda: os.mkdir(f"{top}/{time.monotonic_ns()}")), 60)

@@ -26,7 +26,10 @@ pub(crate) struct Shared {
     pub callers: Callers,
     /// The cluster version. Nothing that a later version has added may be sent or stored.
     pub version: Version,
+    /// The term of the leases that this shard asks for and grants.
     pub lease_term: LeaseTerm,
+    /// The cluster's term. Sessions and their locks last this long, even while leases are shorter.
+    pub session_term: LeaseTerm,
     /// Counts the daemon's batches of inputs.
     pub batch: u64,
     /// See [`emberfs_walk::Shortcut::dentry_generation`].

@@ -122,6 +122,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 callers: node_state.callers.clone(),
                 version: Version::OLDEST_RUNNABLE,
                 lease_term: LeaseTerm::LONGEST,
+                session_term: LeaseTerm::LONGEST,
                 batch: 0,
                 dentry_generation: 0,
                 logging: Logging::default(),
@@ -169,6 +170,13 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     /// Sets the cluster's lease term. The other nodes may learn of it sooner or later.
     pub fn set_lease_term(&mut self, term: LeaseTerm) {
+        self.shared.session_term = term;
+        self.fit_lease_term();
+    }
+
+    /// Takes the cluster's term, or a shorter one while a takeover would be slow.
+    pub(crate) fn fit_lease_term(&mut self) {
+        let term = self.replicator.suitable_term(self.shared.session_term);
         if std::mem::replace(&mut self.shared.lease_term, term) != term {
             self.replicator.set_lease_term(term);
             self.primaries.values_mut().for_each(Primary::drop_unconfirmed_renewals);

@@ -91,6 +91,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.resume_fetched();
         if self.shared.now >= self.shared.wake {
             self.shared.wake = Instant::NEVER;
+            self.fit_lease_term();
             self.shared.stalls.forget_old(self.shared.now);
             self.writers.confine_fences();
             if self.writers.fence_left_by_losers(self.shared.config.shard) {

@@ -271,7 +271,7 @@ impl Primary {
                 // it sends no replies, so their absence proves nothing.
                 if Some(heard) > session.heard || now >= lease || is_unconfirmed {
                     session.heard = session.heard.max(Some(heard));
-                    session.expires = session.expires.max(whole);
+                    session.expires = session.expires.max(now + env.shared.session_term.duration());
                 }
                 let limit = if is_leaving { session.handed_on_until } else { Instant::NEVER };
                 let term = lease.min(session.expires).min(limit).min(whole) - now;
@@ -485,7 +485,7 @@ impl Primary {
                 let session = Session::new(
                     id,
                     Some(attempt),
-                    env.shared.now + env.shared.lease_term.duration(),
+                    env.shared.now + env.shared.session_term.duration(),
                 );
                 self.sessions.insert(
                     node,
@@ -564,7 +564,7 @@ impl Primary {
         let left = session.expires - now;
         // The node may have renewed since a handover that came to nothing.
         let is_stale = session.recorded_term.is_some_and(|(epoch, _)| epoch == self.epoch);
-        if !(is_stale || left + SILENCE_MAX < env.shared.lease_term.duration()) {
+        if !(is_stale || left + SILENCE_MAX < env.shared.session_term.duration()) {
             return true;
         } else if !self.has_reserve(0, env) {
             return false;

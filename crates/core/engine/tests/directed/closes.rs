@@ -6,7 +6,7 @@ use emberfs_types::{Errno, Lock, LockMode, LockOwner, Op, PageCacheRole, Reply};
 
 use crate::rig::{B, D, Open, Rig};
 
-fn flock(open: Open) -> Op {
+pub fn flock(open: Open) -> Op {
     let (owner, mode) = (LockOwner::Flock(open.handle), LockMode::Exclusive);
     Op::Lock { lock: Lock { owner, mode, start: 0, end: Lock::END, pid: 0 }, wait: false }
 }

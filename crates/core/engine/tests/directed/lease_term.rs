@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use emberfs_types::{LeaseTerm, Op, Reply};
 
+use crate::closes::flock;
 use crate::rig::{A, B, C, D, Rig, append};
 
 const READ: Op = Op::Read { offset: 0, len: 100 };
@@ -49,4 +50,55 @@ fn a_file_lease_from_before_a_change_of_the_term_ends_before_the_takeover() {
         rig.call(writer, append("new")).unwrap();
         assert_ne!(rig.call(reader, READ), Ok(Reply::Data("".into())), "from {old:?}");
     }
+}
+
+/// TC6.
+#[test]
+fn writers_outlast_a_takeover_among_far_nodes_whose_term_is_short_only_while_they_are_far() {
+    for (round_trip, phase) in [120, 180, 240, 300].into_iter().zip([0, 30, 60, 90]) {
+        let mut rig = Rig::new();
+        let writer = rig.create(D);
+        let lease_left = |rig: &Rig| rig.copy(A).lease_left;
+        for latency in [round_trip / 2, 0, round_trip / 2] {
+            rig.latency = Duration::from_millis(latency);
+            rig.run(Duration::from_secs(6));
+            let is_short = lease_left(&rig) < Duration::from_secs(2);
+            assert_eq!(is_short, 2 * latency > 130, "at a latency of {latency} ms");
+        }
+        // The primary dies just before its answer would have left.
+        let call = rig.begin(writer, append("new"));
+        rig.run(Duration::from_millis(phase) + rig.latency);
+        rig.paused.push(A);
+        assert!(rig.finish(call).is_ok(), "at a round trip of {round_trip} ms");
+        assert!(rig.call(writer, Op::Sync).is_ok(), "at a round trip of {round_trip} ms");
+        assert_eq!(rig.entry().epoch.0, 2);
+    }
+}
+
+/// BJ4.
+#[test]
+fn a_writer_outlasts_a_takeover_among_disks_that_are_known_to_be_slow() {
+    let mut rig = Rig::new();
+    let writer = rig.create(D);
+    // Here a commit takes two flushes.
+    rig.flush_time = Duration::from_millis(220);
+    let deliver = |rig: &mut Rig| rig.call(writer, append("new")).and(rig.call(writer, Op::Sync));
+    (0..12).for_each(|_| assert!(deliver(&mut rig).is_ok()));
+    rig.paused.push(A);
+    assert!(deliver(&mut rig).is_ok());
+}
+
+#[test]
+fn a_node_keeps_its_locks_for_the_clusters_term_while_the_primarys_is_shorter() {
+    let mut rig = Rig::new();
+    let holder = rig.create(D);
+    rig.latency = Duration::from_millis(70);
+    rig.run(Duration::from_secs(6));
+    assert!(rig.copy(A).lease_left < Duration::from_secs(2));
+    rig.call(holder, flock(holder)).unwrap();
+    rig.isolate(&[D]);
+    rig.run(Duration::from_millis(2300));
+    rig.heal();
+    rig.run(Duration::from_secs(1));
+    assert!(rig.call(holder, append("new")).is_ok());
 }

@@ -152,6 +152,11 @@ impl Peer {
         Self { round, first_round: round, ..self }
     }
 
+    /// Streams to a replica that is expected to have the whole log. If it has not, it answers with a mismatch.
+    pub const fn skip_first_probe(&mut self) {
+        (self.is_streaming, self.held) = (true, self.sent);
+    }
+
     pub const fn round(&self) -> u32 {
         self.round
     }

@@ -17,6 +17,7 @@ use crate::commit::primary::Leading;
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
 use crate::election::incarnations::Incarnations;
+use crate::election::short_term::Distance;
 use crate::message::Health;
 use crate::stragglers::Promptness;
 
@@ -42,6 +43,7 @@ pub(crate) struct Link {
     pub answered: Option<Instant>,
     pub health: Health,
     pub promptness: Promptness,
+    pub distance: Distance,
     /// When the peer last reported that its disk had run short of room.
     pub ran_short: Option<Instant>,
     /// Whether to send the peer a heartbeat now, ahead of the schedule.

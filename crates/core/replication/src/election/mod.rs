@@ -13,4 +13,5 @@ pub(crate) mod handover;
 pub(crate) mod heartbeat;
 pub(crate) mod incarnations;
 pub(crate) mod pre_vote;
+pub(crate) mod short_term;
 pub(crate) mod vote;

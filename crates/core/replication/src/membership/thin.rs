@@ -67,11 +67,14 @@ impl Leading {
         membership.thin.iter().filter_map(limit).min().unwrap_or(Index(u64::MAX))
     }
 
-    /// The horizon of which a learner must be told: its own if it is to be thin, or none at all if it is
-    /// thin and must not stay so. That waits until it has supplied what it can (R18).
-    pub fn invitation_for(&self, node: NodeId, repairs: &Repairs) -> Option<Index> {
+    /// The horizon of which a learner must be told: its own if it is to be thin, or none at all if it may be
+    /// thin and must not stay so. That waits until it has supplied what it can (R18). A learner that is far behind
+    /// says nothing of its condition, and would otherwise catch up only to import everything again.
+    pub fn invitation_for(&self, cx: &Cx<'_>, node: NodeId, repairs: &Repairs) -> Option<Index> {
         let change = self.replacement.as_ref().filter(|_| self.is_learner(node))?;
-        let must_fill = !change.is_consultation() && self.is_thin(node) && !repairs.may_need(node);
+        let is_unknown = self.peer(node).is_some_and(|it| it.condition.is_none());
+        let may_be_thin = self.is_thin(node) || (is_unknown && cx.version >= Version::V5);
+        let must_fill = !change.is_consultation() && may_be_thin && !repairs.may_need(node);
         change.thin.map(|seat| seat.horizon.index).or(must_fill.then_some(Index(0)))
     }
 

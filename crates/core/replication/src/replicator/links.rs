@@ -119,6 +119,12 @@ impl<J: Journal> Replicator<J> {
         self.cx.former_servers.get(&node) == Some(&incarnation.server())
     }
 
+    /// The term that suits this node's peers, if the cluster's is `term`. It is never longer.
+    pub fn suitable_term(&self, term: LeaseTerm) -> LeaseTerm {
+        let cx: &Cx<'_> = &self.cx;
+        cx.suitable_term(term)
+    }
+
     /// Sets the term for which this node's primaries ask for promises.
     pub fn set_lease_term(&mut self, term: LeaseTerm) {
         if std::mem::replace(&mut self.cx.lease_term, term) != term {
@@ -162,6 +168,7 @@ impl<J: Journal> Replicator<J> {
 
     fn time_answer(&mut self, from: NodeId, asked: Instant) {
         let cx: &mut Cx<'_> = &mut self.cx;
+        cx.foresee_takeover(from, asked);
         let promptness = &mut cx.links.entry(from).or_default().promptness;
         if promptness.handle_answer(cx.now, asked, cx.totals.straggler_limit()) {
             cx.complain(from, self.copies.all.values());

@@ -410,3 +410,17 @@ fn slow_disks_flush_their_seals_while_the_promises_run_out_and_nobody_wins_soone
     }
     expect_primary(&mut world, &[B, C], ms(450));
 }
+
+#[test]
+fn a_winner_serves_one_round_trip_after_the_vote_of_a_replica_that_has_its_log() {
+    let mut world = running();
+    world.write_interval = None;
+    world.run(ms(100));
+    world.crash(A);
+    world.distances.extend([(B, ms(50)), (C, ms(50))]);
+    let has_won =
+        |world: &mut World| [B, C].iter().any(|&it| status(world, it).last.epoch == Epoch(2));
+    world.run_until(2 * LEASE_TERM, has_won).unwrap();
+    world.run(ms(220));
+    assert!([B, C].iter().any(|&it| world.node(it).serving.contains_key(&V)));
+}
