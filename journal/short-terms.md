@@ -32,7 +32,9 @@ The first probe stays in a volume's first epoch. There the replicas must be admi
 ## The price
 
 A primary with the short term loses its volumes after a pause of 1.3 s, instead of 2. An overloaded cluster has long round trips and slow disks too, and must not be given more takeovers.
-So a round trip counts only if it has been over 130 ms, and even within a factor of 1.5, for 1.5 s. A slow disk counts only while its journal is less than half full.
+So a round trip counts only if it has been between 130 and 330 ms, and even within a factor of 1.5, for 1.5 s. A slow disk counts only while its journal is less than half full.
+The upper limit came from an independent test. At 400 ms, with no fault, the short term stalled a far node's reads on the mount, and could not have saved a takeover anyway.
+That test also ran the audit with a slow replica and with pauses and cuts of 2.3 to 2.7 s, and its 161,000 calls kept every promise.
 
 The first version shortened the sessions too. One slow replica would then have had a third node lose its locks after 2 s. Sessions now keep the cluster's term.
 What a renewal *grants* is still capped at the short term, since a guest's confirmation vouches for no more.

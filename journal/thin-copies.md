@@ -117,13 +117,14 @@ In 5985 a copy learned a membership from the map, and a late message about the o
 In 10011 the storm was wrong: it emptied two members' disks, since only the disks named one of them. Someone else checked that change to the test.
 By our reading, an incomplete primary that imports its own no-op record could reach the state of seed 1451 without any thin copy. No test has shown that.
 
-Two of 1,600 seeds of `--thin --packs` lost nothing, but missed the simulator's minute for a rebuild. We had put both down to tiny chunks. Their traces showed three faults, each of which now has a test of its own.
+Two of 1,600 seeds of `--thin --packs` lost nothing, but missed the simulator's minute for a rebuild. We had put both down to tiny chunks. Their traces showed four faults, and each has a test or a seed that failed without its fix.
 
 | seed | what happened | now |
 | --- | --- | --- |
 | 1222 | A former thin copy that was given a full seat first caught up, and then imported everything. A learner tells its condition only once its log connects. | A learner of unknown condition is told at once that it may lack nothing. |
 | 1222, with later timing | An owner was cut off during its return, and was then passed over for 30 s. In that time the loss of T's site stops the volume. | Only an owner that fails without having been away has to wait. |
 | 45 | Two nodes had unfinished copies, and the planner heard of whichever had reported last. It chose the one with 0.6 MB over the one with 4.5. | It hears of the one that is being filled, or else of the one that has got furthest. |
+| 45, with later timing | An owner's rounds of catching up never ended. Each took 60 to 300 ms, the history held 140 ms of writes, and the writers were too light to be slowed. A real node's history is far longer, but all its volumes share it. | Once a replica's rounds stop shrinking, its volume may keep up to 4 MiB beyond the bound, but at most as much again. Without that second limit, a replica with a tiny journal fell behind once more. |
 
 ## On real nodes
 
@@ -166,6 +167,7 @@ Leaving that out was measured later, when the machine's host was quieter, in thr
 | as in the last row above | 3.4 to 3.8 | 238,000; 233,000; 259,000 |
 | A copy that has forfeited stages no chunk that only adds rows | 2.2 to 2.3 | 253,000; 288,000; 276,000 |
 
+An independent test killed the importer three times, and each full copy once, amid an import of 30,000 files and one of 8,000 extents. The copy was seated, and `fsck` agreed. It did not try packs, or a full copy that forfeits.
 Raising the limit on RocksDB's writes tenfold made no clear difference. Four nodes on that machine, on tmpfs, then lent the seat of a volume with a million files:
 
 | beside | files a second | the fsyncs' p99 before, meanwhile and after, ms | p99 in each second; the loan begins in the eighth |

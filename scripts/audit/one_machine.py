@@ -62,7 +62,7 @@ def running(directory: Path, nodes: int, *options: object) -> Iterator[Path]:
             disk = home / f"node/{node}/data"
             disk.mkdir(parents=True)
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160m", "tmpfs", disk], check=True)
-            stack.callback(subprocess.run, ["umount", "-l", disk], check=False)
+            stack.callback(subprocess.run, ["umount", "-l", str(disk)], check=False)
         start(stack, home / "etcd.log", etcd, "ready to serve")
         # The first start writes the configurations. Nodes that poll would take the cores from each other.
         with ExitStack() as first:

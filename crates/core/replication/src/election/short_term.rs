@@ -7,6 +7,7 @@
 //! A short term makes a needless takeover likelier, which is the last thing that an overloaded cluster needs. So a
 //! delay counts only if it is steady, as that of a queue is not, and a slow disk only if its journal has room.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use emberfs_types::{Instant, LeaseTerm, NodeId};
@@ -14,8 +15,9 @@ use emberfs_types::{Instant, LeaseTerm, NodeId};
 use crate::commit::backpressure::FILL_EASY;
 use crate::context::Cx;
 
-/// From this round trip on, a takeover with the longest term would leave calls no margin.
-const FAR: Duration = Duration::from_millis(130);
+/// At these round trips, a takeover with the longest term would leave calls no margin. Beyond them the short term
+/// could not save it either, and would hardly outlast its own renewal.
+const FAR: Range<Duration> = Duration::from_millis(130)..Duration::from_millis(330);
 
 /// The longest term while a takeover would be slow.
 const SHORT_TERM: Duration = Duration::from_secs(2);
@@ -48,7 +50,7 @@ impl Distance {
         });
         let steady = longer.filter(|run| 2 * run.slowest < 3 * run.quickest);
         let run = steady.unwrap_or(Run { began: now, quickest: took, slowest: took });
-        self.0 = (took >= FAR).then_some(run);
+        self.0 = FAR.contains(&took).then_some(run);
         self.0.is_some_and(|run| now - run.began >= STEADY_FOR)
     }
 }
@@ -79,7 +81,7 @@ fn a_steady_delay_is_distance_and_neither_a_queue_nor_a_pause_is() {
     };
     assert!(is_far(|_| 240));
     assert!(is_far(|sent| 140 + sent / 100 % 3 * 20));
-    assert!(!is_far(|_| 110));
+    assert!(!is_far(|_| 110) && !is_far(|_| 400));
     assert!(!is_far(|sent| 140 + sent / 100 % 4 * 30), "a queue");
     assert!(!is_far(|sent| 2500 - sent % 2500), "pauses");
 }

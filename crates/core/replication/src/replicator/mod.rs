@@ -157,15 +157,23 @@ impl<J: Journal> Replicator<J> {
 
     /// Takes from the longest history, so that one dead replica does not cost every other volume
     /// the little that it keeps for a slow one. A shard that has no more than its even share leaves
-    /// the trimming to the others.
+    /// the trimming to the others. What is [reserved](VolumeCopy::reserved_history) does not count.
     fn bound_history(&mut self) {
         let budget = self.cx.config.log_bytes as u64;
         let share = budget / ShardId::COUNT as u64;
-        while self.cx.history > share
-            && let Some(excess @ 1..) = self.cx.totals.history().checked_sub(budget)
+        if self.cx.totals.history() <= budget {
+            return;
+        }
+        let now = self.cx.now;
+        let reserved: u64 =
+            self.copies.all.values().map(|it| it.reserved_history(now, budget)).sum();
+        let unreserved = |copy: &VolumeCopy| copy.area.history - copy.reserved_history(now, budget);
+        while self.cx.history > share + reserved
+            && let Some(excess @ 1..) = self.cx.totals.history().checked_sub(budget + reserved)
         {
-            let longest = self.copies.all.values_mut().max_by_key(|copy| copy.area.history);
+            let longest = self.copies.all.values_mut().max_by_key(|copy| unreserved(copy));
             let longest = longest.expect("history belongs to a copy");
+            let excess = excess.min(unreserved(longest));
             longest.forget_history(&mut self.cx, Index(u64::MAX), excess);
         }
     }

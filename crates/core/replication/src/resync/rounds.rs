@@ -3,11 +3,15 @@
 //! A replica takes no records while it imports. If the primary has forgotten the first of those when the
 //! import ends, the replica begins another *round*, for what was written meanwhile. Rounds shrink as long
 //! as importing is faster than writing, until the records in the primary's memory cover one. If a round
-//! does not shrink, the primary slows its heavy writers until the replica is in sync.
+//! does not shrink, the primary slows its heavy writers until the replica is in sync. But light writers are
+//! never slowed, and even an empty round takes time. So it also keeps some more records for that replica.
 
 use std::time::Duration;
 
 use emberfs_types::{Index, Instant};
+
+use crate::commit::ship::WINDOW;
+use crate::copy::VolumeCopy;
 
 /// Writers are not slowed for a replica that has applied no chunk for this long. It allows for putting
 /// an import in place, and for taking the records that follow it.
@@ -55,5 +59,15 @@ impl Rounds {
     /// Whether the replica is working, but will not catch up unless the writers are slowed.
     pub fn needs_help(&self, now: Instant) -> bool {
         self.is_outrun && now - self.progressed < IDLE_MAX
+    }
+}
+
+impl VolumeCopy {
+    /// How much of this volume's history is kept beyond the node's `bound`, for a replica whose rounds do not shrink.
+    /// It is no more than the replica's journal and window can take at once.
+    pub fn reserved_history(&self, now: Instant, bound: u64) -> u64 {
+        let mut peers = self.serving().into_iter().flat_map(|leading| &leading.peers);
+        let is_needed = peers.any(|it| it.rounds.needs_help(now));
+        if is_needed { self.area.history.min(WINDOW).min(bound) } else { 0 }
     }
 }
