@@ -7,7 +7,7 @@
 
 use std::io::IoSlice;
 use std::ops::Range;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Mutex, RwLock};
@@ -20,7 +20,7 @@ use emberfs_shm::{
 };
 use emberfs_types::{Errno, Instant, ShardId, Version, VolumeId, WAIT_MAX};
 use rustix::event::Timespec;
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, makedev};
 use rustix::io::Errno as Raw;
 use rustix::net::{AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::net::{connect, send, socket_with};
@@ -103,6 +103,8 @@ pub struct ChannelSlot {
     retry_at: AtomicU64,
     /// What the last connection's log said, while there is no new one to say it.
     was_unconfirmed: AtomicBool,
+    /// The device of the last connection's mount.
+    device: AtomicU64,
 }
 
 impl ChannelSlot {
@@ -192,6 +194,24 @@ impl Process {
     /// Whether the process is in the pause after a failure to connect.
     pub fn has_failed_to_connect(&self, key: ChannelKey) -> bool {
         self.channels.get(key.index()).is_some_and(|it| now() < Instant(it.retry_at.load(Relaxed)))
+    }
+
+    /// Opens a pseudo file for a channel. The caller has blocked signals and cancellation.
+    fn open_guard(&self, mount: MountId, channel: u32) -> Option<OwnedFd> {
+        let names = [self.directory, Probe::LockOwner { channel }];
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        self.mounts.open_probe(mount, &names, flags).ok()
+    }
+
+    /// The same, in place of an exit guard whose number the program has taken. The node checks an exit by its
+    /// process, so any of the shard's pseudo files will do.
+    #[cold]
+    pub fn open_spare_guard(&self, index: usize) -> Option<OwnedFd> {
+        let device = self.channels.get(index)?.device.load(Relaxed);
+        let mount = MountId { index: index / ShardId::COUNT, device };
+        let file = self.open_guard(mount, (index % ShardId::COUNT) as u32)?;
+        let found = crate::open_file::cached_stat(file.as_fd())?;
+        (makedev(found.stx_dev_major, found.stx_dev_minor) == device).then_some(file)
     }
 
     /// Ends the pause after a failure to connect.
@@ -302,6 +322,7 @@ impl Process {
             slot.retry_at.store((now() + RETRY_AFTER).0, Relaxed);
         }
         let connection = connection.as_ref()?;
+        slot.device.store(key.mount.device, Relaxed);
         if slot.was_unconfirmed.swap(false, Relaxed) {
             connection.sender.note_unconfirmed();
         }
@@ -372,10 +393,7 @@ impl Connection {
     #[cold]
     pub fn probe_lock_owner(&self, process: &Process) -> Option<()> {
         let _guards = (sys::BlockedSignals::for_upgrade(), sys::NoCancellation::new());
-        let names = [process.directory, Probe::LockOwner { channel: self.channel }];
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        let file = process.mounts.open_probe(self.key.mount, &names, flags).ok()?;
-        self.key.lock_owner().keep(file.as_fd())
+        self.key.lock_owner().keep(process.open_guard(self.key.mount, self.channel)?.as_fd())
     }
 
     /// Makes sure that the process has a pseudo file of this shard open. It must come before each change

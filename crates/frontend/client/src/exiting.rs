@@ -4,7 +4,7 @@
 //! but by then the status is fixed. So an exit with status 0 and an `exec` first ask the node through the guard,
 //! unless the process log shows that every change is committed, or has been followed by an error.
 
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::Ordering::SeqCst;
 
 use emberfs_types::{Errno, Lock};
@@ -26,8 +26,13 @@ pub fn confirm_changes() -> Result<(), Errno> {
     };
     (0..CHANNELS_MAX).filter(is_unconfirmed).try_for_each(|index| {
         let _guards = (sys::BlockedSignals::for_upgrade(), sys::NoCancellation::new());
-        let guard = LOCK_OWNERS[index].number().ok_or(Errno::EIO)?;
-        sys::lock(sys::borrow(guard), libc::F_UNLCK, (0, Lock::END)).map_err(|_| Errno::EIO)
+        let check = |guard: BorrowedFd| {
+            sys::lock(guard, libc::F_UNLCK, (0, Lock::END)).map_err(|_| Errno::EIO)
+        };
+        match LOCK_OWNERS[index].number() {
+            Some(guard) => check(sys::borrow(guard)),
+            None => check(process.open_spare_guard(index).ok_or(Errno::EIO)?.as_fd()),
+        }
     })
 }
 
