@@ -58,6 +58,8 @@ With workers that rest for a second, the history's checker called a second error
 [The attack on families](checks/lock-families.md) has what the simulator found in their first version. On their second version, 4 of 3,000 seeds failed. Three were the last mistake above, or a slip in the oracle's records, and in one a parent ran `su` after it had forked,
 which makes its child look like an orphan. Only a process without children runs `su` now.
 Two bugs can be planted in the daemon's view of `/proc`, and the tests require the oracle to find each: no parents, and births that are dated too late.
+The second shows only in a process that makes no call throughout an outage, which counts as 8 s at least, while a program rests for 8 s at most. After one shift of the traces, seven minutes on one core did not find it.
+That test now has one brief fault and longer rests, which found it in one of 120 seeds, and it searches on all cores.
 
 Not modelled: threads, `exec`, a process that is killed in the middle of a call, downgrades and ranges, the end of a mount, and the library's upgrade of a descriptor.
 

@@ -1,6 +1,8 @@
 //! A lost lock stops its family and nobody else, among programs that fork and pass descriptors.
 
-use emberfs_sim::{Failure, Misreport, Scenario, run, sweep};
+use std::time::Duration;
+
+use emberfs_sim::{Disk, Failure, Misreport, Scenario, Trouble, run, sweep};
 
 #[test]
 fn a_lost_lock_stops_its_family_and_nobody_else() {
@@ -15,23 +17,38 @@ fn a_lost_lock_stops_its_family_and_nobody_else() {
     assert!(it.passed_descriptors > 20_000 && it.strangers_calls > 20_000, "{sweep}");
 }
 
-/// The first seed that fails in a given way.
-fn find(misreport: Misreport, is_it: fn(&Failure) -> bool) -> Option<u64> {
-    (0..4000).find(|&seed| {
-        let mut scenario = Scenario::forking(seed);
-        scenario.setup.misreport = Some(misreport);
-        run(&scenario, None, false).verdict.is_err_and(|it| is_it(&it))
+/// Whether any of 4,000 seeds fails in a given way.
+fn finds(scenario: impl Fn(u64) -> Scenario + Sync, is_it: fn(&Failure) -> bool) -> bool {
+    (0..4000).step_by(50).any(|first| {
+        let failures = sweep(first..first + 50, &scenario, None, usize::MAX).failures;
+        failures.iter().any(|it| is_it(&it.1))
     })
 }
 
 #[test]
 fn a_daemon_that_misses_a_holders_children_is_found_out() {
-    assert!(find(Misreport::NoParents, |it| matches!(it, Failure::Unfenced(_))).is_some());
+    let scenario = |seed| {
+        let mut scenario = Scenario::forking(seed);
+        scenario.setup.misreport = Some(Misreport::NoParents);
+        scenario
+    };
+    assert!(finds(scenario, |it| matches!(it, Failure::Unfenced(_))));
 }
 
+/// Any call in an outage excuses its process's later errors. So there is one brief fault, and programs can sleep through it.
 #[test]
 fn a_daemon_that_fences_a_holders_elder_children_is_found_out() {
-    assert!(find(Misreport::LateBirths, |it| matches!(it, Failure::Stranger(_))).is_some());
+    let scenario = |seed| {
+        let mut scenario = Scenario { loses_a_node: false, ..Scenario::forking(seed) };
+        scenario.setup.misreport = Some(Misreport::LateBirths);
+        scenario.setup.longest_rest = Duration::from_secs(18);
+        scenario.faults.truncate(1);
+        for fault in &mut scenario.faults {
+            (fault.trouble, fault.lasts) = (Trouble::Kill(Disk::Same), Duration::from_millis(10));
+        }
+        scenario
+    };
+    assert!(finds(scenario, |it| matches!(it, Failure::Stranger(_))));
 }
 
 #[test]

@@ -141,8 +141,8 @@ impl Habits {
         }
     }
 
-    pub fn rest(&self, rng: &mut SmallRng) -> Duration {
-        let most = if rng.random_bool(self.rests) { 8_000_000 } else { 50_000 };
+    pub fn rest(&self, longest: Duration, rng: &mut SmallRng) -> Duration {
+        let most = if rng.random_bool(self.rests) { longest.as_micros() as u64 } else { 50_000 };
         Duration::from_micros(rng.random_range(2..most))
     }
 

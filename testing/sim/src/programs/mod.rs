@@ -163,7 +163,7 @@ impl World {
     fn rest(&mut self, process: ProcessId) {
         let program = &self.programs.running[&process];
         let rest = if program.calling == Calling::Free && program.script.is_empty() {
-            self.programs.habits.rest(&mut self.rng)
+            self.programs.habits.rest(self.setup.longest_rest, &mut self.rng)
         } else {
             self.about(Duration::from_micros(200))
         };
