@@ -193,6 +193,8 @@ class Volume:
                 self.breach("private", f"+{(call.began - self.machines.start) / 1e6:.2f} {who}: {call.line}")
             if call.verb in CHANGES:
                 changes.append(call)
+            if call.outcome == "ok" and changes and changes[-1].verb in ("put", "append") and (call.verb == "fsync" or call is changes[-1] and head[3] == "mount"):
+                self.haste(who, changes[-1], call)
             if call.verb in NAMES and call.outcome == "ok" and self.machines.faults.dirsync:
                 synced.append((call.ended, len(changes)))
             if call.outcome == "EIO" and self.machines.faults.fail_stop:
@@ -272,6 +274,14 @@ class Volume:
                 self.lost_appends[change.args[0]].append((who, change))
         lost = sum(change.outcome == "ok" for change in changes[survived:])
         self.count.update({"writers": 1, "unsynced changes lost": lost, "writers that lost some": lost > 0})
+
+    def haste(self, who: str, write: Call, confirmation: Call) -> None:
+        """Where the machines are apart, no second copy can be known to have a write within a round trip."""
+        if self.machines.faults.round_trip and write.outcome == "ok":
+            took = confirmation.ended - write.began
+            self.count["writes confirmed within two round trips"] += took < 2 * self.machines.faults.round_trip
+            if took < self.machines.faults.round_trip:
+                self.breach("hasty", f"{who}: {write.line} was confirmed after {took} µs")
 
     def failure(self, node, head, who, call, since, born, target):
         steps = range(since // STEP, call.ended // STEP + 1)

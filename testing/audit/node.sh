@@ -161,7 +161,11 @@ seek() {  # At the end, every machine looks for what any has delivered.
 # ---- Crowds, each in a volume of its own that this machine leads
 crowd_volume() { timeout 60 emberfs volume create --primary "$NODE" --replicas $((NODE % 5 + 1)),$(((NODE + 1) % 5 + 1)) "$MOUNT/crowd$NODE"; }
 judge_crowd() { local said; said=$(emberfs exec -- python3 /mnt/rig/crowds.py "$@"); note "$NODE crowd $? $said"; }
-hold() { crowd_volume && for _ in $(seq "$1"); do judge_crowd hold "$MOUNT/crowd$NODE" "$2" & holders+=" $!"; done; }  # PROCESSES FILES
+hold() {  # PROCESSES FILES. It returns once all are open.
+    crowd_volume || return
+    for i in $(seq "$1"); do judge_crowd hold "$MOUNT/crowd$NODE" "$2" "$HOME/holding$i" & holders+=" $!"; done
+    for i in $(seq "$1"); do until [ -e "$HOME/holding$i" ]; do ! grep -q " crowd " "$TAPES/$NODE.notes" && sleep 0.2 || return; done; done
+}
 start_programs() { crowd_volume && { python3 /mnt/rig/crowds.py run "$MOUNT/crowd$NODE" "$1" "$HOME/programs" & }; }
 
 # ---- Upgrades, as in docs/runbook.md. Programs that are running keep their library, and the supervisor keeps its release.

@@ -209,6 +209,12 @@ def lend_no_seat(run: str) -> None:
     noted("all thin 1", start)(run), noted("3 power", start)(run)
 
 
+def confirm_at_once(run: str) -> None:
+    t = check.Machines(run).start + 5_000_000
+    noted("all apart 2")(run)
+    open(run + "/1.tape", "w").write(f"1 1 appender library\n{t} open v1/log/range0 | {t} ok - \n{t} append v1/log/range0 1 | {t} ok - \n{t} fsync | {t + 1} ok - \n")
+
+
 def noted(text, t=None):
     return lambda run: open(run + "/1.notes", "a").write(f"{t or check.Machines(run).end} {text}\n")
 
@@ -230,6 +236,7 @@ MORE_MUTATIONS = [
     ("mail", "a message is damaged", mail("last", lambda answer: answer[1].append([99999, -1]))),
     ("expunge", "a message outlives its EXPUNGE", expunge_in_vain),
     ("subscribe", "a confirmed subscription is undone", undo_subscription),
+    ("hasty", "a write is confirmed within a round trip", confirm_at_once),
     ("unseated", "a lost server keeps its seats", lend_no_seat),
 ]
 
