@@ -279,7 +279,6 @@ class Volume:
         """Where the machines are apart, no second copy can be known to have a write within a round trip."""
         if self.machines.faults.round_trip and write.outcome == "ok":
             took = confirmation.ended - write.began
-            self.count["writes confirmed within two round trips"] += took < 2 * self.machines.faults.round_trip
             if took < self.machines.faults.round_trip:
                 self.breach("hasty", f"{who}: {write.line} was confirmed after {took} µs")
 
