@@ -18,20 +18,36 @@ def edit(run, files, pattern, change, every=False):
     assert done, pattern
 
 
-def stale(m):  # the first answer that a reader had for a file, in place of its last
-    return m[0][:m.start(3) - m.start()] + m[2]
+def stale_block(run: str, after: int = 10, node: int = 9) -> int:
+    """A block is written twice, and synced by 9 µs later. A reader that begins `after` so many gets the first write. Returns when.
+    Node 9 has no pulse, and so has never just come back."""
+    t, cell = check.Machines(run).start + 5_000_000, "v1/cell/1.0"
+    steps = f"create {cell}", f"put {cell} 0 8", f"put {cell} 0 8"
+    open(run + "/1.tape", "w").write("1 1 overwriter library\n" + "".join(f"{t} {step} | {t} ok - \n" for step in steps) + f"{t} fsync | {t + 9} ok - \n")
+    open(run + "/2.tape", "w").write(f"{node} 1 reader library\n{t + after} read {cell} 1 0 | {t + after} ok - 0 4096 0 1.2*8\n")
+    scans(r"^v1 0 END", rf"{cell} 0 1.3*8 1:1\n\g<0>")(run)
+    return t + after
 
 
 def told_only(run):  # a read that the clocks excuse, but that had been told of a later change to its file
-    edit(run, "*.tape", STALE_CELL, lambda m: re.sub(r" \d+ \|", " 9999999 |", m[0], count=1))
+    stale_block(run, after=1)
+    assert not any(rule == "fresh" for result in check.check(run)[1] for rule, _ in result[0]), "the clocks must excuse it"
+    edit(run, "2.tape", r" 0 \|", " 3 |")
 
 
 def after_pause(run):  # a stale block, on a machine whose pulse has just come back
-    when = []
-    edit(run, "*.tape", STALE_CELL, lambda m: when.append(int(m[0].rsplit("\n", 1)[1][:16])) or stale(m))
+    when = stale_block(run, node=2)
     for path in glob.glob(run + "/*.pulse"):
-        lines = [line for line in open(path) if not 0 < when[0] - int(line.split()[0]) < 1_500_000]
-        open(path, "w").writelines(lines)
+        lines = [line for line in open(path) if not 0 < when - int(line.split()[0]) < 1_500_000]
+        open(path, "w").writelines(lines[:1] + sorted(lines[1:] + [f"{when}\n"]))
+
+
+def stale_end(run: str, role: str, way: str = "") -> None:  # At the run's end, a read lacks the last synced append to a mailbox.
+    machines = check.Machines(run)
+    volume = check.Volume(run, 1, machines)
+    path, size = next((path, max(end for _, end in ends)) for path, ends in sorted(volume.log_floor.items()) if ends)
+    size, t = max(at for at in volume.logs[path] if at < size), machines.end
+    open(run + "/1.tape", "w").write(f"9 1 {role}\n{t} read {path} 0 0 {way} | {t} ok - {size} {size} {size} empty\n")
 
 
 def no_fsyncs(run):
@@ -94,9 +110,6 @@ def heard_too_soon(run: str) -> None:  # A watcher hears of the rename that `unp
 
 
 RECORD = r"\d+\.\d+\*\d+"
-STALE_CELL = r"read (\S+/cell/\S+) \d+ \d+ \|.* ok - (0 (?:4096|8192) 0 \d+\.[1-9]\d?\*8.*)\n(?:.*\n){200,}?\d+ read \1 .* ok - (0 32768.*)"
-STALE_LOG = r"read (\S+/log/\S+) \d+ \d+ \|.* ok - (.*)\n(?:.*\n){300,}?\d+ read \1 .* ok - (?!\2)(.*)"
-STALE_SENT = r"\A\d \d sender mount\n(?:.*\n)*?\d+ read (\S+/log/\S+) .* ok - (\d.*)\n(?:.*\n){300,}?\d+ read \1 .* ok - (?!\2)(.*)"
 scans = lambda pattern, change: lambda run: edit(run, "*-v1.scan", pattern, change, True)
 tape = lambda pattern, change: lambda run: edit(run, "*.tape", pattern, change)
 MUTATIONS = [
@@ -115,15 +128,15 @@ MUTATIONS = [
     ("intact", "a torn write", scans(rf"^(v1/log/flock 0 \S*,)({RECORD})(?= )", r"\1BAD-\2")),
     ("undivided", "two machines disagree", lambda run: edit(run, "*-v1.scan", rf"^(v1/log/flock 0 \S*),{RECORD}(?= )", r"\1")),
     ("unproven", "a scan is cut short", scans(r"^v1 0 END.*\n", "")),
-    ("fresh", "a stale block", tape(STALE_CELL, stale)),
+    ("fresh", "a stale block", stale_block),
     ("fresh", "a stale block, by the side channel alone", told_only),
-    ("fresh", "a stale end of a mailbox", tape(STALE_LOG, stale)),
+    ("fresh", "a stale end of a mailbox", lambda run: stale_end(run, "reader library")),
     ("fresh", "an index is missing", tape(r"(\bread \S+index .*\| \d+) ok .*", r"\1 ENOENT - ")),
     ("rejoin", "a stale block after a pause", after_pause),
     ("lost", "a read of what did not last", tape(r"(\bread \S+/log/.*,\d+)\.\d+", r"\1.999999")),
     ("exclusion", "two win O_EXCL", tape(r"ok - taken(?=\n.*\n)", "ok - won")),
     ("deadline", "a slow fsync", tape(r"^(\d+)( fsync \| \d+ ok) -", r"\1\2 fsync:\1:5000001")),
-    ("fresh-sendfile", "a stale end from sendfile", tape(STALE_SENT, stale)),
+    ("fresh-sendfile", "a stale end from sendfile", lambda run: stale_end(run, "sender mount", "sendfile")),
     ("torn-sendfile", "a sendfile is cut short without a restart", cut_short),
     ("offset", "an append leaves the wrong offset", wrong_offset),
     ("links", "a link count is wrong", scans(r"^(v1/cell/.*):2$", r"\1:1")),
