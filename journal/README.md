@@ -192,6 +192,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [The eleventh check of the promises](checks/promise-check-11.md)
 - [The twelfth check of the promises](checks/promise-check-12.md)
 - [The thirteenth check of the promises, which only read code](checks/promise-check-13.md)
+- [The fourteenth check of the promises, and the bugs that were planted for the audit](checks/promise-check-14.md)
 - [Failed changes, the end of a watch, and the library's own close](checks/failed-changes-and-ended-watches.md)
 - [An attack on backups, the trash, and the upgrade from release 0.3](checks/backups-trash-and-upgrade.md)
 - [An attack on fsync, locks, the mount and descriptors](checks/calls-after-release-0.3.md)
