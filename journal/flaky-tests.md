@@ -136,3 +136,8 @@ A lower threshold would have been weaker, and so would a second try after any fa
 and the case then runs again, five times at most. A wrong answer in any run fails the case, and so do five misses. DF2 and LI5 used to report a miss ahead of a wrong answer, and now report the wrong answer.
 SE1, BK1 and MA5 have races of the same kind, and say so in the same way. No threshold has changed.
 We also tried this in SH2, RT6 and NL1. A review found that a slow reload or an uncancelled rebuild is the product's failure, so those are as they were.
+
+## Case V2a, once
+
+About 1,300 cluster tests ran once each beside a load average of 60 to 220, and one failed. In V2a, node 4 did not list a directory within 40 s of its restart. The nodes' logs were not kept, and the case then passed
+over 100 times, most of them on crowded cores. It is untraced. That rig now prints the end of each node's log when it fails.
