@@ -242,6 +242,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 .iter()
                 .map(|(&id, it)| (id, it.traffic(self.shared.now)))
                 .collect(),
+            standby: (self.primaries.iter())
+                .filter_map(|(&id, it)| Some((id, it.standby_notes()?.into())))
+                .collect(),
             routes: self.routes.values().map(Route::status).collect(),
             fenced_processes: self.writers.fenced().len(),
             fenced: self.writers.fenced(),

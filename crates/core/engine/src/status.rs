@@ -20,6 +20,9 @@ pub struct Status {
     /// The calls to each volume that it leads.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub traffic: BTreeMap<VolumeId, Traffic>,
+    /// The [notes](emberfs_types::Standby::notes) of each volume that it leads as part of a standby.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub standby: BTreeMap<VolumeId, String>,
     /// The closed directories, in the volumes that it leads, that no working volume covers.
     #[serde(default)]
     pub unfinished: Vec<Unfinished>,
@@ -129,6 +132,7 @@ impl Status {
         self.space.extend(other.space);
         self.space.sort_by_key(|&(volume, _)| volume);
         self.traffic.extend(other.traffic);
+        self.standby.extend(other.standby);
         self.unfinished.extend(other.unfinished);
         self.unlisted.extend(other.unlisted);
         self.undecodable.extend(other.undecodable);

@@ -37,6 +37,10 @@ impl InodeNumbers {
         self.epoch = self.epoch.max(epoch);
     }
 
+    pub const fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
     /// Restores the counter from a metadata entry that [`Self::next`] made.
     pub fn restore(&mut self, recorded: (Epoch, InodeId)) {
         self.enter(recorded.0);

@@ -33,6 +33,7 @@ mod listing;
 mod names;
 mod recount;
 mod seek;
+mod standby;
 mod tail;
 mod transaction;
 mod trash;

@@ -228,7 +228,9 @@ impl<'a, A: SharedArea> Transaction<'a, A> {
         if usage != self.volume.space.used {
             self.push(Change::put_meta(MetaKey::Usage, &usage));
         }
-        let exceeds_quota = answer.is_ok() && !self.volume.space.allows(usage);
+        // A follower must apply the whole backup, and adds files before it frees others.
+        let exceeds_quota =
+            answer.is_ok() && !self.volume.space.allows(usage) && !self.volume.standby.is_on;
         let edit = (answer.is_ok() && !self.edit.changes.is_empty()).then_some(self.edit);
         let changed = |change: &Change| match change {
             Change::PutInode(id, inode) if !inode.is_hidden() => Some(*id),

@@ -52,6 +52,7 @@ pub struct Volume {
     /// Each with the offset of the removal for which the trash is to keep it.
     pub(crate) orphans: BTreeMap<InodeId, Option<u64>>,
     pub(crate) trash: Option<Trash>,
+    pub(crate) standby: emberfs_types::Standby,
     /// As in [`MetaKey::Erasure`].
     pub(crate) erasures: BTreeMap<u64, Timestamp>,
     /// As in [`MetaKey::Mended`].
@@ -90,6 +91,7 @@ impl Volume {
             fetches: Fetches::default(),
             orphans: BTreeMap::new(),
             trash: None,
+            standby: emberfs_types::Standby::default(),
             erasures: BTreeMap::new(),
             mended: None,
             recounts: crate::recount::Recounts::default(),
@@ -249,6 +251,7 @@ impl Volume {
                 self.orphans.insert(inode, kept_at);
             }
             MetaKey::Trash => self.trash = Some(read_meta(value)?),
+            MetaKey::Standby => self.standby = read_meta(value)?,
             MetaKey::Erasure(tag) => _ = self.erasures.insert(tag, read_meta(value)?),
             MetaKey::Junction(volume) => {
                 if !self.junctions().contains_key(&volume) {
@@ -451,6 +454,9 @@ fn execute(txn: &mut Transaction<'_, impl SharedArea>, inode: InodeId, op: &Op) 
     if let Op::Admin(emberfs_types::AdminOp::Trash(op)) = *op {
         return txn.administer_trash(inode, op);
     }
+    if let Op::Admin(emberfs_types::AdminOp::Standby(op)) = op {
+        return txn.administer_standby(op);
+    }
     let file = &txn.file(inode)?;
     match op {
         Op::GetAttr => Ok(txn.found(file)),
@@ -476,7 +482,7 @@ fn execute(txn: &mut Transaction<'_, impl SharedArea>, inode: InodeId, op: &Op) 
         Op::GetXattr(name) => txn.get_xattr(file, name),
         Op::ListXattrs => txn.list_xattrs(file),
         Op::SetXattr(set) => txn.set_xattr(file, set),
-        Op::Admin(op) => txn.administer(file, *op),
+        Op::Admin(op) => txn.administer(file, op),
         Op::Release | Op::Sync | Op::Lock { .. } | Op::TestLock(_) => Err(Errno::ENOSYS.into()),
     }
 }

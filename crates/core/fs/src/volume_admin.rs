@@ -49,9 +49,9 @@ pub enum WayTarget {
 }
 
 impl<A: SharedArea> Transaction<'_, A> {
-    pub fn administer(&mut self, dir: &File, op: AdminOp) -> Outcome<Reply> {
+    pub fn administer(&mut self, dir: &File, op: &AdminOp) -> Outcome<Reply> {
         require(dir.is_directory(), Errno::ENOTDIR)?;
-        match op {
+        match *op {
             AdminOp::Number { at_least, count } => {
                 let first = at_least.max(self.volume.next_number);
                 let next = first.0.checked_add(count).filter(|&next| next <= VOLUMES_MAX);
@@ -102,6 +102,7 @@ impl<A: SharedArea> Transaction<'_, A> {
             AdminOp::Settle => return Ok(Reply::Done),
             AdminOp::CheckJunctions(since) => return self.check_junctions(since),
             AdminOp::Trash(op) => return self.administer_trash(dir.id, op),
+            AdminOp::Standby(ref op) => return self.administer_standby(op),
             AdminOp::Inherit { uid, gid, mode } => self.inherit(dir, Ownership { uid, gid, mode }),
             AdminOp::Start(ownership) if is_untouched_top(dir) => self.inherit(dir, ownership),
             AdminOp::SetQuota { bytes, files } => {

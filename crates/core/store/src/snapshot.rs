@@ -111,6 +111,16 @@ impl<V: View> VolumeSnapshot<V> {
         self.view.get(&key::meta(self.volume, MetaKey::Trash), |it| key::decode(it))?.transpose()
     }
 
+    /// The volume's quota, if it has ever had one.
+    pub fn quota(&self) -> Result<Option<emberfs_types::Quota>, Damage> {
+        self.view.get(&key::meta(self.volume, MetaKey::Quota), |it| key::decode(it))?.transpose()
+    }
+
+    /// The volume's part in a standby, if it has ever had one.
+    pub fn standby(&self) -> Result<Option<emberfs_types::Standby>, Damage> {
+        self.view.get(&key::meta(self.volume, MetaKey::Standby), |it| key::decode(it))?.transpose()
+    }
+
     /// The time of the volume's last erasure. The snapshot has none of the files that were erased.
     pub fn last_erasure(&self) -> Result<Option<Timestamp>, Damage> {
         let key = key::meta(self.volume, MetaKey::LastErasure);

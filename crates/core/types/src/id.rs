@@ -175,6 +175,11 @@ impl InodeId {
     pub const fn xattrs(self) -> Self {
         Self(self.0 | 1 << Self::BITS)
     }
+
+    /// Whether this is such an inode.
+    pub const fn holds_xattrs(self) -> bool {
+        self.0 >> Self::BITS != 0
+    }
 }
 
 /// A record's identity. Two logs that hold the same position agree on everything up to it, and of

@@ -253,6 +253,8 @@ pub enum MetaKey {
     Recount(InodeId),
     /// One word of the summary of the files whose changes some kernel may not have been told of. Since version 5.
     ChangedFiles(u8),
+    /// The volume's [`Standby`](crate::Standby), since version 5.
+    Standby,
     /// Stands in for what the next release will add, in the build that `make next` makes.
     #[cfg(feature = "next-version")]
     NextVersion,

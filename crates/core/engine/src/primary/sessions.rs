@@ -739,6 +739,9 @@ fn golden() {
         .text("reserved slots", &format!("{LEASED_SLOT} {CALLBACK_HOLDER_SLOT}"))
         .bytes("extended attributes", xattrs.encode())
         .check();
+    emberfs_golden::Golden::new("standby-entry")
+        .postcard::<emberfs_types::Standby>("entry")
+        .check();
     emberfs_golden::Golden::new("closed-session").text("slot", &CLOSED_SLOT.to_string()).check();
     emberfs_golden::Golden::new("session-table")
         .text("slot", &TABLE_SLOT.to_string())

@@ -36,7 +36,9 @@ impl<A: SharedArea> Transaction<'_, A> {
     pub fn log_removal(&mut self, dir: &File, name: &Name, file: &File) -> Option<u64> {
         let time = self.context.now;
         let is_lock = file.inode.lock_mark().is_some_and(|mark| mark != LockMark::RELEASED);
-        let mut trash = self.volume.trash.filter(|trash| trash.is_on(time) && !is_lock)?;
+        // What a follower removes may have been erased, or only renamed.
+        let is_logged = !is_lock && !self.volume.standby.is_on;
+        let mut trash = self.volume.trash.filter(|trash| trash.is_on(time) && is_logged)?;
         if self.context.space_low {
             (trash.gaps, trash.complete_since) = (trash.gaps + 1, time);
             self.push(Change::put_meta(MetaKey::Trash, &trash));

@@ -41,6 +41,7 @@ pub fn seen(answer: Answer) -> Result<Seen, Errno> {
         | Reply::Space(_)
         | Reply::Junction(_)
         | Reply::Erased(_)
+        | Reply::Standby(_)
         | Reply::Trash(_) => {
             unreachable!("no such call is made")
         }

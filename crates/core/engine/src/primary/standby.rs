@@ -1,0 +1,28 @@
+//! Lets only its follower change a volume of a [standby](emberfs_types::Standby), and lets no follower change another.
+
+use emberfs_fs::Plan;
+use emberfs_types::{AdminOp, Op, Premise, TrashOp, W_OK};
+
+use super::{Job, Primary};
+
+impl Primary {
+    /// The notes of a standby's volume.
+    pub fn standby_notes(&self) -> Option<&str> {
+        self.fs.standby().is_on.then_some(&self.fs.standby().notes)
+    }
+
+    /// Whether a call must fail with `EROFS`. The commands check their own calls, since the follower uses those too.
+    pub(super) fn is_read_only_for(&self, Job { request, .. }: &Job, plan: &Plan) -> bool {
+        let may_change = match request.caller.premise {
+            Some(Premise::Follows(epoch)) => self.fs.standby().is_on && epoch == self.epoch,
+            _ => !self.fs.standby().is_on,
+        };
+        !may_change
+            && plan.answer.is_ok()
+            && match request.op {
+                Op::Open { access } => access & W_OK != 0,
+                Op::Admin(ref op) => matches!(op, AdminOp::Trash(TrashOp::Undelete { .. })),
+                _ => plan.edit.is_some(),
+            }
+    }
+}
