@@ -153,6 +153,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [A backup visits what changed](logged-backups.md)
 - [Quick backups, and the check as a job of its own](quick-backups.md)
 - [Browsing, rolling back and holding](browsing-backups.md)
+- [A standby region](standby.md)
 - [Splicing a damaged index](splicing.md)
 - [Erasing a user](erasure.md)
 - [Settings, `du`, and the speed of a restore](operators-day.md)

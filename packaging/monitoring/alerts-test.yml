@@ -114,6 +114,22 @@ tests:
             exp_annotations:
               summary: "Volume /v has missed three backups in a row."
               action: "Run `emberfs status` on its primary. Runbook: A backup is overdue or damaged."
+  - name: a standby is reported once its backup is old
+    interval: 1m
+    input_series:
+      - series: emberfs_standby_lag_seconds{instance="a"}
+        values: 10000+60x40
+      - series: emberfs_standby_failing_volumes{instance="a"}
+        values: 1 1 0x38
+    alert_rule_test:
+      - {alertname: EmberfsStandbyBehind, eval_time: 20m}
+      - alertname: EmberfsStandbyBehind
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "A standby's volume on a is behind, or cannot apply its backups."
+              action: "Run `emberfs standby status` there. Runbook: A standby is behind."
   - name: damage in a backup is reported unless the next one replaces it, and so is a check that has stopped
     interval: 1m
     input_series:

@@ -151,6 +151,14 @@ groups:
         annotations:
           summary: "Volume {{ $labels.path }} has missed three backups in a row."
           action: "Run `emberfs status` on its primary. Runbook: A backup is overdue or damaged."
+      - alert: EmberfsStandbyBehind
+        # The default interval is an hour. Set this to three of yours.
+        expr: emberfs_standby_lag_seconds > 3 * 3600 or emberfs_standby_failing_volumes > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A standby's volume on {{ $labels.instance }} is behind, or cannot apply its backups."
+          action: "Run `emberfs standby status` there. Runbook: A standby is behind."
       - alert: EmberfsBackupUnsound
         expr: >-
           max by (volume, path) (emberfs_volume_backup_damaged_objects) > 0

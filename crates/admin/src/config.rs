@@ -560,6 +560,11 @@ impl Config {
         self.map.open_for(self.cluster_id)
     }
 
+    /// The directory in which a standby's follower keeps its cache.
+    pub fn standby_cache(&self, volume: emberfs_types::VolumeId) -> PathBuf {
+        self.data_dir.join("standby").join(volume.0.to_string())
+    }
+
     /// The directory that holds the shared area.
     pub fn store_dir(&self) -> PathBuf {
         self.data_dir.join("store")

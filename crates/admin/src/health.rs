@@ -164,6 +164,10 @@ impl Status {
                 found.entry((Health::Degraded, what)).or_default().push(backup.volume);
             }
         }
+        for (volume, _) in self.standby().filter(|(_, notes)| notes.failures > 1) {
+            let what = "The standby cannot apply the backups. See `emberfs standby status`.";
+            found.entry((Health::Degraded, what.into())).or_default().push(volume);
+        }
         for volume in self.unreachable() {
             let what = "The primary is unreachable. Run `emberfs status` on a node that has a copy: see `emberfs volume list`.";
             found.entry((Health::Unavailable, what.into())).or_default().push(volume);

@@ -63,6 +63,9 @@ pub fn run(Arguments { command, location, json }: Arguments) -> Result<()> {
     let mut holds = repository.holds()?;
     if let Some(is_held) = is_held {
         let cluster = mount.map(Cluster::behind).transpose()?;
+        if let Some(cluster) = &cluster {
+            crate::standby::expect_none_around(cluster, &cluster.path(&paths[0]))?;
+        }
         let config =
             cluster.as_ref().map(|it| it.config.clone()).or_else(|| location.own_config(false));
         config.map_or(Ok(()), |it| repository.check_owner(&it.name_in_backups()))?;

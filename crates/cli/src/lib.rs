@@ -46,6 +46,7 @@ mod roll;
 mod settings_checks;
 mod setup;
 mod show;
+mod standby;
 mod status;
 mod survey;
 mod times;
@@ -115,6 +116,9 @@ enum Command {
     Disk(disk::Arguments),
     /// Back up volumes to S3 or a directory, and restore a mailbox or a whole cluster
     Backup(backup::Arguments),
+    /// Keep a second cluster ready, which applies this one's backups as they appear
+    #[command(subcommand)]
+    Standby(standby::Command),
     /// Bring removed files back from their volume's trash
     ///
     /// The volume must keep them: see `emberfs volume set --keep-deleted`. No file is overwritten, and
@@ -296,6 +300,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Doctor(arguments) => return Ok(doctor::run(arguments)),
         Command::Fsck(arguments) => return Ok(fsck::run(&arguments)),
         Command::Backup(arguments) => backup::run(arguments)?,
+        Command::Standby(command) => standby::run(command)?,
         Command::Hold(arguments) => hold::run(arguments)?,
         Command::Undelete(arguments) => undelete::run(&arguments)?,
         Command::Erase(arguments) => erase::run(&arguments)?,

@@ -87,7 +87,9 @@ fn by_volume(paths: &[PathBuf]) -> Result<(Cluster, BTreeMap<VolumeId, Vec<PathB
         );
         volumes.entry(id_of(&start)?.volume).or_default().push(cluster.path(inside.join(missing)));
     }
-    Ok((first.context("give a path")?.0, volumes))
+    let (cluster, _) = first.context("give a path")?;
+    volumes.keys().try_for_each(|&volume| crate::standby::expect_none(&cluster, volume))?;
+    Ok((cluster, volumes))
 }
 
 fn undelete_in(

@@ -8,6 +8,7 @@ use std::fmt;
 use emberfs_admin::activity::Histogram;
 use emberfs_admin::backup::{VolumeBackup, VolumeCheck};
 use emberfs_admin::disks::SlowDisk;
+use emberfs_admin::standby::Notes;
 use emberfs_admin::{PeerStatus, Status};
 use emberfs_engine::Traffic;
 use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
@@ -31,6 +32,8 @@ const NODE: &[Family<Status>] = &[
     ("uptime_seconds", "How long the daemon has run.", |it| it.uptime.as_secs_f64()),
     ("unreachable_volumes", "Volumes in use, with no copy here, whose primary is unreachable.", |it| it.unreachable().count() as f64),
     ("cluster_volumes", "The volumes of the whole cluster, including those of which no node reports a copy.", |it| it.volume_count as f64),
+    ("standby_lag_seconds", "The greatest lag of the volumes that the node leads as part of a standby.", |it| it.standby().map(|(_, notes)| lag(&notes)).fold(0.0, f64::max)),
+    ("standby_failing_volumes", "Those of them whose last attempt to apply the backups has failed.", |it| it.standby().filter(|(_, notes)| notes.failures > 0).count() as f64),
     ("map_up", "Whether the map answers. No takeover is possible without it.", |it| (!it.map_down).into()),
     ("certificate_remaining_seconds", "The time until the node's certificate expires. It is negative once it has, and infinite without TLS.", |it| it.certificate_seconds_left.map_or(f64::INFINITY, |left| left as f64)),
     ("journal_fill_ratio", "The share of the journal in use.", |it| it.journal_fill),
@@ -123,6 +126,16 @@ const BACKUP_SCHEDULE: &[Family<emberfs_admin::backup::Status>] = &[
 ];
 
 #[rustfmt::skip]
+const STANDBY: &[Family<Notes>] = &[
+    ("volume_standby_lag_seconds", "The age of the last backup that a standby's volume has applied. It is infinite if there is none.", lag),
+    ("volume_standby_whole", "Whether its files are those of that backup.", |it| it.is_whole().into()),
+];
+
+fn lag(notes: &Notes) -> f64 {
+    notes.lag().map_or(f64::INFINITY, |lag| lag.as_secs_f64().floor())
+}
+
+#[rustfmt::skip]
 const REPLICA: &[Family<ReplicaStatus>] = &[
     ("replica_in_sync", "Whether a replica could take over at once, as its primary sees it.", |it| it.is_in_sync().into()),
     ("replica_lag_records", "Records that a replica has not flushed.", |it| it.lag_records as f64),
@@ -179,7 +192,8 @@ impl Collector for Metrics {
         encode(&mut page, FALLBACKS, &reasons)?;
 
         let (mut copies, mut replicas, mut backups) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut spaces, mut traffic) = (Vec::new(), Vec::new());
+        let (mut spaces, mut traffic, mut standby) = (Vec::new(), Vec::new(), Vec::new());
+        let notes: std::collections::BTreeMap<_, _> = status.standby().collect();
         for copy in &status.engine.replication.volumes {
             let path = status.path_of(copy.volume).to_owned();
             let labels = vec![("volume", copy.volume.to_string()), ("path", path)];
@@ -191,11 +205,13 @@ impl Collector for Metrics {
             let space = status.engine.space.iter().find(|(volume, _)| *volume == copy.volume);
             spaces.extend(space.map(|(_, space)| (labels.clone(), space)));
             traffic.extend(status.engine.traffic.get(&copy.volume).map(|it| (labels.clone(), it)));
+            standby.extend(notes.get(&copy.volume).map(|it| (labels.clone(), it)));
             copies.push((labels, copy));
         }
         encode(&mut page, COPY, &copies)?;
         encode(&mut page, SPACE, &spaces)?;
         encode(&mut page, TRAFFIC, &traffic)?;
+        encode(&mut page, STANDBY, &standby)?;
         encode(&mut page, REPLICA, &replicas)?;
         encode(&mut page, BACKUP, &backups)?;
         let checks =

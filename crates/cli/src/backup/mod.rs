@@ -25,6 +25,7 @@ use serde_json::{Value, json};
 use crate::{packaged_config, print, show, status};
 pub use inherit::inherit_settings;
 pub use ownership::Ownership;
+pub use restore::expect_real;
 pub use run::back_up_volume;
 
 const REDRAW: Duration = Duration::from_millis(250);
@@ -171,7 +172,7 @@ impl Location {
 }
 
 /// A backup's time, in a form that `--at` takes.
-fn time(id: BackupId) -> String {
+pub fn time(id: BackupId) -> String {
     id.time().to_rfc3339_opts(SecondsFormat::Millis, true)
 }
 

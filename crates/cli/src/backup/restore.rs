@@ -278,7 +278,7 @@ impl Restore {
 
 /// Fails for a time that has not come, or an id that no backup has. Either would select other backups than
 /// those that were meant, and most likely the newest, which may have the very damage that is to be undone.
-fn expect_real(at: AsOf, plan: &RestorePlan<'_>, repository: &Repository) -> Result<()> {
+pub fn expect_real(at: AsOf, plan: &RestorePlan<'_>, repository: &Repository) -> Result<()> {
     if let Some(id) = at.backup {
         ensure!(
             plan.backups().iter().any(|it| it.id == id) || repository.backup_ids()?.contains(&id),

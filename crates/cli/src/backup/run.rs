@@ -82,6 +82,9 @@ impl Options {
             let task = Task::new(volume, path, run, access.clone(), self.full)?;
             waiting.push_back(Task { request, ..task });
         }
+        if let (Ok(cluster), Some(task)) = (Cluster::for_reading(&self.paths[0]), waiting.front()) {
+            crate::standby::expect_none(&cluster, task.order.volume)?;
+        }
         if self.ownership.take_over {
             self.take_over(location)?;
         } else if let Some(repository) = &repository {

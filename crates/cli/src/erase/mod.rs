@@ -115,6 +115,7 @@ impl Arguments {
     /// Fails unless the path can be erased, and changes nothing.
     fn check(&self, path: &Path) -> Result<Doomed> {
         let target = Target::find(path)?;
+        crate::standby::expect_none(&target.cluster, target.placement.volume)?;
         expect_no_hold(&target, self.open_repository(&target)?.as_ref().map(|it| &it.1))?;
         if let Some(copy) = target.set_aside()?.first() {
             bail!("a restore has set some files of {target} aside. Erase {} first", safe(copy));

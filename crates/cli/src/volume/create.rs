@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use emberfs_admin::moves::Location;
+use emberfs_admin::standby::Notes;
 use emberfs_placement::{COPIES, Fleet};
 use emberfs_types::{
     AdminOp, Ancestor, Errno, FileId, JunctionStage, MemberState, Name, NodeId, Ownership,
@@ -27,7 +28,7 @@ use super::batch::{BATCH, Batch, Said};
 use super::new_paths::{self, NOT_EMPTY};
 use crate::cluster::{Cluster, wait_for, with_retries};
 use crate::survey::Survey;
-use crate::{list, node_id};
+use crate::{list, node_id, standby};
 
 #[derive(Args)]
 #[expect(clippy::struct_excessive_bools, reason = "they are independent options")]
@@ -52,6 +53,9 @@ pub struct Create {
     /// Whether to fail at once, instead of waiting for a node that is down.
     #[arg(skip)]
     needs_nodes_up: bool,
+    /// The notes of each new volume, if a standby's follower makes it.
+    #[arg(skip)]
+    pub standby: Option<Box<Notes>>,
 }
 
 /// What choosing a number and copies needs to know of the volumes that exist.
@@ -125,11 +129,15 @@ impl Create {
             resume: true,
             quiet,
             needs_nodes_up: true,
+            standby: None,
         }
     }
 
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.paths[0])?;
+        if self.standby.is_none() {
+            standby::expect_none_around(&cluster, &self.paths[0])?;
+        }
         let (fleet, mut known) = (self.candidates(&cluster)?, KnownVolumes::default());
         // A node checks in after it has put its volumes and removals back, so this precedes the listing.
         let may_lack_numbers = with_retries(|| cluster.map.may_lack_numbers())? && {
@@ -158,7 +166,7 @@ impl Create {
             let registered = self.register(&cluster, &fleet, &mut known, &path);
             if let Some((ownership, placement)) = registered.context(failure.clone())? {
                 let cluster = &cluster;
-                let job = move || finish(cluster, ownership, &placement);
+                let job = move || finish(cluster, ownership, &placement, self.standby.as_deref());
                 batch.add(path, move || job().context(failure));
             }
             Ok(())
@@ -422,7 +430,12 @@ fn describe_wait(cluster: &Cluster, placement: &Placement) -> String {
 }
 
 /// Waits for a volume to answer, gives its top the owner and mode of what it covers, and describes it.
-fn finish(cluster: &Cluster, ownership: Ownership, placement: &Placement) -> Result<Said> {
+fn finish(
+    cluster: &Cluster,
+    ownership: Ownership,
+    placement: &Placement,
+    notes: Option<&Notes>,
+) -> Result<Said> {
     let (path, root) = (cluster.path(&placement.path), FileId::root_of(placement.volume));
     let mut explain_at = Some(Instant::now() + Duration::from_secs(2));
     let answers = || {
@@ -440,6 +453,7 @@ fn finish(cluster: &Cluster, ownership: Ownership, placement: &Placement) -> Res
         )
     })?;
     let (parent, _) = placement.junction.as_ref().context("it covers no directory")?;
+    notes.map_or(Ok(()), |notes| standby::enlist(cluster, placement.volume, notes))?;
     (cluster.administer(root, AdminOp::Start(ownership))?)
         .context("it has not been started; run this command again with --resume")?;
     cluster.advance_junction(parent.volume, placement.volume, JunctionStage::Live)?;

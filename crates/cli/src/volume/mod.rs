@@ -24,6 +24,9 @@ use crate::cluster::{Cluster, wait_for};
 use crate::survey::Survey;
 use crate::volume_of::{volume_by_node, volume_of};
 use crate::{links, list, node_id, print, show, status};
+pub use create::Create;
+pub use remove::Remove;
+pub use set_top::set_top;
 
 #[derive(Args)]
 pub struct Locate {

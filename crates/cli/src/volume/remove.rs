@@ -23,7 +23,7 @@ use super::create::covering;
 use super::last_backup;
 use crate::cluster::{Cluster, wait_for, with_retries};
 use crate::presence::absent;
-use crate::{hold, list};
+use crate::{hold, list, standby};
 
 /// How long the nodes that take connections have to confirm the order, and how often it is sent.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -47,6 +47,9 @@ pub struct Remove {
     /// Show what would be removed, and change nothing
     #[arg(long)]
     dry_run: bool,
+    /// The only volume that it may remove, if a standby's follower asks.
+    #[arg(skip)]
+    doomed: Option<VolumeId>,
 }
 
 /// The nodes that must be told of a removal: all that have not been forgotten.
@@ -57,8 +60,17 @@ struct Audience {
 }
 
 impl Remove {
+    /// For a volume of a standby that the other cluster has removed.
+    pub fn of_doomed(path: PathBuf, volume: VolumeId) -> Self {
+        let (paths, doomed) = (vec![path], Some(volume));
+        Self { paths, destroy_files: true, skip_backup: true, dry_run: false, doomed }
+    }
+
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.paths[0])?;
+        if self.doomed.is_none() {
+            standby::expect_none_around(&cluster, &self.paths[0])?;
+        }
         cluster.expect_writable()?;
         let (mut volumes, mut removed) = (BTreeMap::new(), BTreeMap::new());
         let stored = with_retries(|| cluster.map.list())?;
@@ -82,6 +94,7 @@ impl Remove {
             let Some(volume) = listed.or(unlisted).or(removed.get(&inside).copied()) else {
                 bail!("{failure}: it is not the top directory of a volume");
             };
+            ensure!(self.doomed.is_none_or(|it| it == volume), "{failure}: it is another volume");
             withdraw(cluster, &mut contested, volume).with_context(|| failure.clone())?;
             if !self.dry_run || listed.or(unlisted).is_some() {
                 chosen.push((inside, volume, failure));
@@ -116,7 +129,7 @@ impl Remove {
         volume: VolumeId,
     ) -> Result<(Vec<NodeId>, Option<&'a Settings>)> {
         ensure!(volume != VolumeId::ROOT, "the root volume cannot be removed");
-        if self.destroy_files || self.skip_backup {
+        if (self.destroy_files || self.skip_backup) && self.doomed.is_none() {
             hold::expect_none(cluster, volume, inside.as_ref(), None)?;
         }
         let entry = with_retries(|| cluster.map.read(volume))?;

@@ -10,7 +10,7 @@ use emberfs_types::{AdminOp, FileId, Placement, Reply, TrashOp, VolumeSpace};
 
 use crate::cluster::Cluster;
 use crate::volume_of::volume_of;
-use crate::{links, print, show, undelete};
+use crate::{links, print, show, standby, undelete};
 
 #[derive(Args)]
 pub struct Set {
@@ -73,6 +73,9 @@ impl Set {
         let Self { quota_bytes: bytes, quota_files: files, keep_deleted, json, .. } = *self;
         let root = FileId::root_of(placement.volume);
         let cluster = Cluster::behind(path)?;
+        if bytes.or(files).is_some() || keep_deleted.is_some() {
+            standby::expect_none(&cluster, root.volume)?;
+        }
         let trash = match keep_deleted {
             Some(span) => undelete::ask(&cluster, root.volume, TrashOp::Retain(span.as_secs()))?,
             None => undelete::ask(&cluster, root.volume, TrashOp::Report)?,

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::fs;
 
 use emberfs_admin::Request;
+use emberfs_types::{AdminOp, StandbyOp};
 use rustix::net::UCred;
 use tracing::info;
 
@@ -21,8 +22,13 @@ impl Audit {
     /// Logs the command behind a permitted request, unless the request changes nothing.
     pub fn note(&mut self, client: UCred, request: &Request) {
         let pid = client.pid.as_raw_nonzero().get();
-        let only_reads =
-            matches!(request, Request::Findings(_) | Request::BackupReport(_) | Request::Usage(..));
+        let only_reads = matches!(
+            request,
+            Request::Findings(_)
+                | Request::BackupReport(_)
+                | Request::Usage(..)
+                | Request::VolumeAdmin(_, AdminOp::Standby(StandbyOp::Report))
+        );
         // The daemon's backup service uses the socket too.
         if only_reads || pid.cast_unsigned() == std::process::id() {
             return;

@@ -14,12 +14,14 @@
 //! node through the admin socket like any other client. So the object store can never delay a call.
 
 mod dispatcher;
+mod followers;
 mod job;
 mod scheduler;
 mod shedding;
 mod state;
 mod upkeep;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
 use std::time::{Duration, Instant};
@@ -28,7 +30,7 @@ use std::{io, thread};
 use emberfs_admin::backup::{Message, Order, Report, Settings, Stage, Status};
 use emberfs_admin::{self as admin, Config, Request, Response};
 use emberfs_rocks::Snapshots;
-use emberfs_types::{AdminOp, FileId, NodeId, TrashOp, Version, VolumeId};
+use emberfs_types::{AdminOp, FileId, NodeId, Standby, TrashOp, Version, VolumeId};
 
 use state::State;
 use upkeep::Queue;
@@ -68,6 +70,11 @@ impl Context {
         self.node_status().is_some_and(|status| status.protocol.in_use >= Version::V5)
     }
 
+    /// A volume's part in a standby, as far as this node's copy has digested it.
+    fn standby(&self, volume: VolumeId) -> Option<Standby> {
+        self.snapshots.take(volume).ok()??.standby().ok()?
+    }
+
     fn node_status(&self) -> Option<Box<admin::Status>> {
         match admin::ask_at(&self.config.runtime_dir(), &Request::Status) {
             Ok(Response::Status(status)) => Some(status),
@@ -83,7 +90,7 @@ pub(crate) struct Backups {
 }
 
 impl Backups {
-    pub fn start(config: &Config, snapshots: Snapshots) -> io::Result<Self> {
+    pub fn start(config: &Config, file: &Path, snapshots: Snapshots) -> io::Result<Self> {
         let state = State::new(config.backup.as_ref());
         let (to_check, to_prune) = Default::default();
         let context =
@@ -94,6 +101,10 @@ impl Backups {
         thread::Builder::new().name("backup".into()).spawn(dispatch)?;
         let shared = Arc::clone(&context);
         thread::Builder::new().name("trash".into()).spawn(move || shedding::run(&shared))?;
+        let (shared, file) = (Arc::clone(&context), file.to_owned());
+        thread::Builder::new()
+            .name("standby".into())
+            .spawn(move || followers::run(&shared, &file))?;
         let services = [
             ("backup-schedule", scheduler::run as fn(&Context, &Settings)),
             ("backup-check", upkeep::check),

@@ -60,7 +60,8 @@ struct Scheduler<'a> {
 impl Scheduler<'_> {
     fn track(&mut self, status: &admin::Status) {
         let (now, mut before) = (Instant::now(), std::mem::take(&mut self.volumes));
-        for copy in &status.engine.replication.volumes {
+        let is_standby = |volume| self.context.standby(volume).is_some_and(|it| it.is_on);
+        for copy in status.engine.replication.volumes.iter().filter(|it| !is_standby(it.volume)) {
             let schedule = before.remove(&copy.volume).unwrap_or_else(|| {
                 self.context.state.note_backup(copy.volume, None);
                 Schedule::new(now)
@@ -112,7 +113,7 @@ impl Scheduler<'_> {
         let is_due = |copy: &&VolumeStatus| {
             let wait =
                 if copy.role == RoleName::Primary { interval } else { interval + interval / 10 };
-            let schedule = &self.volumes[&copy.volume];
+            let Some(schedule) = self.volumes.get(&copy.volume) else { return false };
             (age(copy.volume) >= wait && schedule.is_idle(copy.role == RoleName::Primary, now))
                 || (context.state.is_damaged(copy.volume) && schedule.may_repair(now))
         };
@@ -121,7 +122,7 @@ impl Scheduler<'_> {
         due.sort_by_cached_key(|&(volume, primary)| (primary != status.node, Reverse(age(volume))));
         let under_way = self.volumes.values().filter(|it| it.order.is_some()).count();
         for (volume, primary) in due.into_iter().take(ORDERS_MAX.saturating_sub(under_way)) {
-            let schedule = self.volumes.get_mut(&volume).expect("every copy is tracked");
+            let schedule = self.volumes.get_mut(&volume).expect("it is due");
             let order = Order {
                 id: rand::random(),
                 volume,

@@ -64,7 +64,8 @@ pub enum Error {
     #[error(
         "the repository belongs to another cluster, which `emberfs backup list` names. If this is a \
          drill or a second cluster, give it a repository of its own. If the other cluster is gone for \
-         good, restore what you need, and then run `emberfs backup run --recursive --take-over MOUNT`"
+         good, restore what you need, and then run `emberfs backup run --recursive --take-over MOUNT`. \
+         If it is a standby that has been promoted, run `emberfs standby follow` here instead"
     )]
     OtherOwner,
     #[error(

@@ -66,9 +66,10 @@ pub use erasures::{Erasure, Remains};
 pub use error::{Error, Result};
 pub use holds::Holds;
 pub use index::Attributes;
-pub use manifest::{Addenda, BackupId, Member, Origin, Summary, date, in_run};
+pub use manifest::{Addenda, BackupId, Member, Origin, Summary, VolumeSettings, date, in_run};
 pub use prune::Pruned;
 pub use repository::{Access, Repository};
+pub use restore::follow;
 pub use restore::{
     MaybeMoved, RestoreOptions, RestorePlan, Restored, SET_ASIDE, SetAside, is_left_by_restore,
     is_unspent_marker,

@@ -212,6 +212,18 @@ pub struct Addenda {
     /// It is stored after that, where release 0.5 does not look.
     #[serde(skip)]
     pub(crate) upkeep: Upkeep,
+    /// It is stored after that. It is unknown if the volume's copy could not read it.
+    #[serde(skip)]
+    pub settings: Option<VolumeSettings>,
+}
+
+/// What `emberfs volume set` has given a volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeSettings {
+    /// Its quota.
+    pub quota: emberfs_types::Quota,
+    /// For how many seconds its trash keeps a removed file.
+    pub retention_s: u64,
 }
 
 /// What spares the check and `prune` from reading a whole backup. An earlier release's backup has the default.
@@ -345,7 +357,7 @@ pub struct Manifest {
 impl Manifest {
     pub fn encode(&self) -> Vec<u8> {
         let addenda = &self.summary.addenda;
-        let parts = (self, addenda, &self.seen, addenda.history, &addenda.upkeep);
+        let parts = (self, addenda, &self.seen, addenda.history, &addenda.upkeep, addenda.settings);
         postcard::to_stdvec(&parts).expect("a vector grows")
     }
 
@@ -358,7 +370,10 @@ impl Manifest {
             (manifest.summary.addenda.history, rest) = postcard::take_from_bytes(rest)?;
         }
         if !rest.is_empty() {
-            manifest.summary.addenda.upkeep = postcard::from_bytes(rest)?;
+            (manifest.summary.addenda.upkeep, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if !rest.is_empty() {
+            manifest.summary.addenda.settings = postcard::from_bytes(rest)?;
         }
         Ok(manifest)
     }

@@ -411,6 +411,7 @@ fn golden() {
         .postcard::<crate::manifest::Seen>("seen")
         .postcard::<emberfs_types::Removal>("removal")
         .postcard::<crate::manifest::Upkeep>("upkeep")
+        .postcard::<crate::VolumeSettings>("settings")
         .postcard::<crate::check::Ledger>("ledger")
         .postcard::<crate::Holds>("holds")
         .check();

@@ -283,7 +283,13 @@ fn wait_until_ready(layout: &Layout, nodes: &[NodeId]) -> Result<()> {
         insist("a write to work", node, &|mount| {
             emberfs::expect_healthy(mount)?;
             let path = mount.join(format!(".ready-{node}"));
-            let mut file = File::create(&path)?;
+            let mut file = match File::create(&path) {
+                // Only the primary of a standby answers so.
+                Err(error) if error.kind() == std::io::ErrorKind::ReadOnlyFilesystem => {
+                    return Ok(());
+                }
+                created => created?,
+            };
             file.write_all(b"ready\n")?;
             file.sync_all()?;
             fs::remove_file(path)?;

@@ -88,7 +88,7 @@ fn a_path_that_is_too_long_for_one_system_call_is_restored() {
     assert_eq!(descend(&repo.path("into"), "", "cat inbox"), b"mail\n");
 }
 
-fn change_at_random(top: &Path, rng: &mut SmallRng) {
+pub fn change_at_random(top: &Path, rng: &mut SmallRng) {
     let all = paths(top);
     let (dirs, files): (Vec<_>, Vec<_>) = all.iter().partition(|path| path.is_dir());
     let new = dirs.choose(rng).unwrap().join(rng.random::<u32>().to_string());

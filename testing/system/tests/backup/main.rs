@@ -20,6 +20,7 @@ mod runbook;
 mod s3;
 mod schedule;
 mod selection;
+mod standby;
 mod strays;
 mod target;
 mod terminal;

@@ -146,7 +146,7 @@ impl Coordinator {
             scrubs: Scrubs::default(),
             volumes: Volumes::default(),
             usage_scans: UsageScans::new(common.store.snapshots(), about.config.runtime_dir()),
-            backups: Backups::start(&about.config, common.store.snapshots())?,
+            backups: Backups::start(&about.config, &about.file, common.store.snapshots())?,
             slow_disks,
             stop_order: None,
             stopping: None,

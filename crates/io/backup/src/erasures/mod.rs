@@ -362,6 +362,11 @@ impl VolumeStore<'_> {
         }))
     }
 
+    /// How many records the volume has. None is ever deleted.
+    pub(crate) fn erasure_count(&self) -> Result<usize> {
+        Ok(self.erasures()?.len())
+    }
+
     fn erasures_kind(&self) -> String {
         format!("erasures{}", self.prefix)
     }

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use emberfs_types::InodeId;
+use emberfs_types::{Cookie, InodeId};
 use quick_cache::sync::Cache;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -115,6 +115,12 @@ impl<'a> Index<'a> {
     /// The rows of one inode.
     pub fn inode(&self, inode: InodeId) -> Cursor<'_> {
         self.cursor(&self.runs, &Key::range(inode..inode.next()))
+    }
+
+    /// The entries of a directory whose names have this cookie.
+    pub fn entries_at(&self, dir: InodeId, cookie: Cookie) -> Cursor<'_> {
+        let next = Cookie(cookie.0.saturating_add(1));
+        self.cursor(&self.runs, &(Key::first_entry(dir, cookie)..Key::first_entry(dir, next)))
     }
 
     pub fn get(&self, key: &Key) -> Result<Option<Value>> {

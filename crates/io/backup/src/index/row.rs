@@ -36,6 +36,12 @@ impl Key {
         Self { inode: dir, part: Part::Entry(name.into()) }
     }
 
+    /// No entry with this cookie has a smaller key.
+    pub fn first_entry(dir: InodeId, cookie: Cookie) -> Self {
+        let least = Name::new(&[1]).expect("it is a name");
+        Self { inode: dir, part: Part::Entry(EntryName(cookie, least)) }
+    }
+
     pub fn extent(inode: InodeId, offset: u64) -> Self {
         Self { inode, part: Part::Extent(offset) }
     }

@@ -32,6 +32,11 @@ impl Repository {
         self.right_of(cluster).map(drop)
     }
 
+    /// Whether the repository belongs to any cluster yet.
+    pub fn has_owner(&self) -> Result<bool> {
+        Ok(self.storage.exists(OWNER)? || self.cluster_of_newest_backup()?.is_some())
+    }
+
     /// As [`Self::check_owner`], and records the owner.
     pub(crate) fn claim_for(&self, cluster: &str) -> Result<()> {
         match self.right_of(cluster)? {

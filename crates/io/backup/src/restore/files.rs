@@ -19,7 +19,7 @@ const DOWNLOAD_BYTES: u64 = 4 << 20;
 const PORTIONS: usize = 32;
 const PORTION_MAX: usize = 512;
 /// A process log has so many slots. Further calls would go through the mount.
-const CALLS_MAX: usize = 8;
+pub const CALLS_MAX: usize = 8;
 
 /// A file, and one of its names below the target.
 pub type Link = (InodeId, PathBuf);

@@ -66,9 +66,11 @@ impl RestorePlan<'_> {
     /// Also returns the time after which a file that was moved may be missing, if there is one.
     ///
     /// Files that may have left the restored path are restored only in place. Elsewhere they count as missing.
+    /// Each volume's directory for them goes to its top, unless all are to be `gathered_in` one place.
     pub(super) fn restore_maybe_moved(
         &self,
         target: &Target,
+        gathered_in: Option<&Path>,
         options: RestoreOptions<'_>,
         progress: &Progress,
     ) -> Result<(Vec<MaybeMoved>, Option<DateTime<Utc>>)> {
@@ -89,7 +91,7 @@ impl RestorePlan<'_> {
             let target = &target.skipping_quietly()?;
             // No user could know the id in time to put a directory of that name in the backup.
             let place = if is_removed { PathBuf::new() } else { self.relative(&top(backup)) };
-            let directory = &place.join(format!("{PREFIX}{}", backup.id));
+            let directory = &gathered_in.unwrap_or(&place).join(format!("{PREFIX}{}", backup.id));
             let search = |writes| Search {
                 plan: self,
                 backup,

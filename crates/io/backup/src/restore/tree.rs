@@ -85,6 +85,11 @@ impl Listing {
     }
 }
 
+/// Whether a directory lies beyond those limits.
+pub fn is_too_deep(path: &Path) -> bool {
+    path.as_os_str().len() > PATH_BYTES_MAX || path.iter().count() > DEPTH_MAX
+}
+
 pub fn list(index: &Index<'_>, (inode, path): &Link) -> Result<Listing> {
     let (mut rows, mut listing) = (index.inode(*inode), Listing::default());
     while let Some((key, value)) = rows.next()? {
@@ -156,6 +161,7 @@ pub struct Tree<'a> {
     /// The path that the target stands for, if the tree must be whole, and the restore's backups.
     whole_path: Option<(PathBuf, &'a Choice)>,
     omits_leftovers: bool,
+    is_in_standby: bool,
     /// The listing's directory and the volumes' tops, if an exact restore is to leave nothing else there.
     alone: Option<(&'a Path, &'a BTreeSet<PathBuf>)>,
     waiting_files: Vec<Link>,
@@ -182,6 +188,7 @@ impl<'a> Tree<'a> {
             taken,
             whole_path: None,
             omits_leftovers: false,
+            is_in_standby: false,
             alone: None,
             waiting_files,
             waiting_directories,
@@ -212,6 +219,13 @@ impl<'a> Tree<'a> {
         self
     }
 
+    /// Leaves out lock files, and does not enter the volumes of [`Self::alone_in`]. It also leaves out the directories
+    /// that are too deep, which any user can make, and notes a doubt in the target.
+    pub const fn in_standby(mut self) -> Self {
+        self.is_in_standby = true;
+        self
+    }
+
     /// Restores all that a listing names. Its own directory exists, and is left to the caller.
     pub fn restore(mut self, mut listing: Listing) -> Result<()> {
         self.taken.inspect(|it| it.make_room(self.index, &mut listing));
@@ -223,12 +237,18 @@ impl<'a> Tree<'a> {
     }
 
     fn descend(&mut self, mut directories: Vec<Link>) -> Result<()> {
+        if let Some((_, volumes)) = self.alone.filter(|_| self.is_in_standby) {
+            if directories.iter().any(|(_, path)| is_too_deep(path)) {
+                self.target.note_doubt(Path::new(""));
+            }
+            directories.retain(|(_, path)| !volumes.contains(path) && !is_too_deep(path));
+        }
         directories.sort_unstable_by_key(|&(inode, _)| inode);
         for group in directories.chunks(DIRECTORIES_AT_ONCE) {
             let (index, target) = (self.index, self.target);
             let whole_path = self.whole_path.as_ref();
             let enter = |directory @ (_, path): &Link| {
-                if path.as_os_str().len() > PATH_BYTES_MAX || path.iter().count() > DEPTH_MAX {
+                if is_too_deep(path) {
                     let start: PathBuf = path.iter().take(4).chain(["...".as_ref()]).collect();
                     return Err(target.error(&start)(io::Error::other(format!(
                         "the path has over {DEPTH_MAX} names or {PATH_BYTES_MAX} bytes. Restore that \
@@ -287,6 +307,10 @@ impl<'a> Tree<'a> {
         let (index, target) = (self.index, self.target);
         if self.omits_leftovers {
             self.waiting_files.retain(|it| !it.1.file_name().is_some_and(marker::is_restores_own));
+        }
+        if self.is_in_standby {
+            self.waiting_files
+                .retain(|it| !it.1.file_name().is_some_and(|it| target.is_lock_file(it)));
         }
         self.files.restore(mem::take(&mut self.waiting_files))?;
         for group in self.waiting_directories.drain(..) {

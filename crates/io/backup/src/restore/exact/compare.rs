@@ -4,7 +4,7 @@
 //! read counts as different.
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
@@ -165,13 +165,18 @@ impl Target {
         )?;
         let mut own = Xattrs::default();
         if found.attributes.has_xattrs {
-            let dir: OwnedFd = open()?;
-            own = self.xattrs_of(&dir)?;
-            for (name, _) in own.iter().filter(|(name, _)| xattrs.get(name).is_none()) {
-                rustix::fs::fremovexattr(&dir, name)?;
-            }
+            own = self.trim_xattrs(open()?, xattrs)?;
         }
         Ok(self.is_alike(&found.attributes, kept) && own == self.settable_only(xattrs))
+    }
+
+    /// Removes a file's extended attributes that are not among these. Returns those that it had.
+    pub fn trim_xattrs(&self, file: impl AsFd, xattrs: &Xattrs) -> rustix::io::Result<Xattrs> {
+        let own = self.xattrs_of(&file)?;
+        for (name, _) in own.iter().filter(|(name, _)| xattrs.get(name).is_none()) {
+            rustix::fs::fremovexattr(&file, name)?;
+        }
+        Ok(own)
     }
 
     /// For what cannot be opened.

@@ -37,6 +37,8 @@ const OPEN_MAX: usize = 64;
 pub struct Exact {
     /// No user could know it in time to make a directory of that name.
     name: String,
+    /// Whether it leaves what restores have made for themselves.
+    spares_restores: bool,
     /// By the directory that each is in.
     directories: Mutex<BTreeMap<PathBuf, Arc<OwnedFd>>>,
     /// The directory that takes the names of each of the target's.
@@ -57,13 +59,18 @@ pub struct SetAside {
 
 impl Exact {
     pub fn new() -> Self {
-        let name = format!(
-            "{PREFIX}{}-{:08x}",
-            Utc::now().format("%Y%m%dT%H%M%SZ"),
-            rand::random::<u32>()
-        );
+        let time = Utc::now().format("%Y%m%dT%H%M%SZ");
+        Self::named(format!("{PREFIX}{time}-{:08x}", rand::random::<u32>()), true)
+    }
+
+    /// For a standby, which has no restores. It sets aside into a directory of this name.
+    pub fn of_standby(name: String) -> Self {
+        Self::named(name, false)
+    }
+
+    fn named(name: String, spares_restores: bool) -> Self {
         let (directories, count, kept) = Default::default();
-        Self { name, directories, mirrors: Cache::new(OPEN_MAX), count, kept }
+        Self { name, spares_restores, directories, mirrors: Cache::new(OPEN_MAX), count, kept }
     }
 
     pub fn report(&self) -> SetAside {
@@ -86,7 +93,7 @@ impl Target {
             let path = &dir.join(&name);
             if wanted.contains(&**path)
                 || volumes.contains(path)
-                || self.is_of_a_restore(path, &name)
+                || (exact.spares_restores && self.is_of_a_restore(path, &name))
             {
                 continue;
             }
@@ -125,7 +132,7 @@ impl Target {
         Ok(())
     }
 
-    fn names_in(&self, dir: &Path) -> rustix::io::Result<Vec<OsString>> {
+    pub(super) fn names_in(&self, dir: &Path) -> rustix::io::Result<Vec<OsString>> {
         let entries = Dir::new(self.open_beneath(dir, OFlags::DIRECTORY)?)?;
         let names =
             entries.map(|entry| Ok(OsStr::from_bytes(entry?.file_name().to_bytes()).to_owned()));

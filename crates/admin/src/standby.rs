@@ -1,0 +1,104 @@
+//! What the commands, the followers and the metrics keep in each volume of a [standby](emberfs_types::Standby).
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use chrono::{DateTime, Utc};
+use emberfs_backup::follow::{Applied, INCOMPLETE};
+use emberfs_backup::{Access, BackupId};
+use emberfs_types::VolumeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Status;
+
+/// The part that any user can read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Notes {
+    /// A random number, which is drawn whenever the volume becomes read-only.
+    pub id: u64,
+    /// The repository that it follows.
+    pub repo: String,
+    /// What tells that from another one at the same place.
+    pub repo_id: String,
+    /// What it holds.
+    pub applied: Applied,
+    /// How often in a row its follower has failed.
+    pub failures: u32,
+    /// Whether it is being removed, and so must not be promoted.
+    pub is_doomed: bool,
+    /// The last round that `promote` has asked for.
+    pub order: Option<Order>,
+    /// After a promotion that took the repository over: the scheduled backups may follow another cluster's up to this date.
+    pub succeeds_backups_until: Option<DateTime<Utc>>,
+}
+
+/// An order to apply what is left, and then nothing more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    /// A random number.
+    pub id: u64,
+    /// The time after which no backup counts.
+    pub at: Option<DateTime<Utc>>,
+    /// Whether the follower has carried it out.
+    pub is_done: bool,
+}
+
+/// The part that has keys and the names of files.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct PrivateNotes {
+    /// Only the root volume has it.
+    pub access: Option<Access>,
+    /// In the root volume, until a promotion has restored the files that may have been moved: the date of its last backup.
+    pub owes_moved_files_at: Option<DateTime<Utc>>,
+    /// Why the follower has last failed, unless it has succeeded since.
+    pub error: Option<String>,
+    /// A directory that lacks its owner or mode, because it leads to a volume.
+    pub fixed: Option<String>,
+    /// The volume inside this one whose removal has begun, with its path.
+    pub removing: Option<(VolumeId, String)>,
+}
+
+impl Notes {
+    /// Reads the notes. A volume that has never followed has none.
+    pub fn decode(text: &str) -> serde_json::Result<Self> {
+        if text.is_empty() { Ok(Self::default()) } else { serde_json::from_str(text) }
+    }
+
+    /// The backup that the volume last equalled.
+    pub fn backup(&self) -> Option<BackupId> {
+        self.applied.whole?.backup
+    }
+
+    /// Whether its files are those of that backup now.
+    pub fn is_whole(&self) -> bool {
+        self.backup().is_some() && self.applied.unfinished().is_none()
+    }
+
+    /// That backup's age.
+    pub fn lag(&self) -> Option<Duration> {
+        Some((Utc::now() - self.backup()?.time()).to_std().unwrap_or_default())
+    }
+
+    /// The name of the directory that the volume's top has while a backup is being applied.
+    pub fn marker(&self) -> PathBuf {
+        format!("{INCOMPLETE}{:016x}", self.id).into()
+    }
+}
+
+impl Status {
+    /// The volumes that the node leads as part of a standby.
+    pub fn standby(&self) -> impl Iterator<Item = (VolumeId, Notes)> {
+        let all = self.engine.standby.iter();
+        all.map(|(&volume, notes)| (volume, Notes::decode(notes).unwrap_or_default()))
+    }
+}
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("standby")
+        .json::<Notes>("notes")
+        .json::<PrivateNotes>("private-notes")
+        .check();
+}

@@ -1,0 +1,115 @@
+//! Reads and changes a volume's [`Standby`] entry.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use emberfs_admin::standby::{Notes, PrivateNotes};
+use emberfs_types::{
+    AdminOp, Epoch, Errno, FileId, Placement, Reply, Standby, StandbyOp, VolumeId,
+};
+
+use crate::cluster::Cluster;
+
+/// How long a volume is waited for. That covers a takeover.
+const TIMEOUT: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(100);
+/// How many volumes are dealt with side by side.
+const AT_ONCE: usize = 32;
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct Entry {
+    pub is_on: bool,
+    pub epoch: Epoch,
+    swaps: u64,
+    pub notes: Notes,
+    pub private: PrivateNotes,
+}
+
+impl Entry {
+    pub fn read(cluster: &Cluster, volume: VolumeId) -> Result<Self> {
+        let Standby { is_on, epoch, swaps, notes, private_notes } =
+            match ask(cluster, volume, StandbyOp::Report)? {
+                Reply::Standby(found) => *found,
+                other => bail!("its primary has answered {other:?}"),
+            };
+        let private = if swaps == 0 {
+            PrivateNotes::default()
+        } else {
+            serde_json::from_str(&private_notes)?
+        };
+        Ok(Self { is_on, epoch, swaps, notes: Notes::decode(&notes)?, private })
+    }
+
+    /// As [`Self::read`], but waits for a volume that does not answer.
+    pub fn wait(cluster: &Cluster, volume: VolumeId) -> Result<Self> {
+        Self::update(cluster, volume, |_| Ok(()))
+    }
+
+    /// Changes the entry by compare-and-swap, and returns the result. `change` may be given its own outcome again.
+    pub fn update(
+        cluster: &Cluster,
+        volume: VolumeId,
+        change: impl Fn(&mut Self) -> Result<()>,
+    ) -> Result<Self> {
+        let began = Instant::now();
+        loop {
+            let error = match Self::read(cluster, volume) {
+                Ok(old) => {
+                    let mut new = old.clone();
+                    change(&mut new)?;
+                    match (new != old).then(|| new.store(cluster, volume)) {
+                        Some(Err(error)) => error,
+                        _ => return Ok(new),
+                    }
+                }
+                Err(error) => error,
+            };
+            if error.downcast_ref() == Some(&Errno::ENOSYS) {
+                bail!("the cluster's protocol version is too old; run `emberfs finalize`");
+            } else if began.elapsed() > TIMEOUT {
+                return Err(
+                    error.context("the volume does not answer; see `emberfs status --cluster`")
+                );
+            }
+            thread::sleep(POLL);
+        }
+    }
+
+    /// How the volume differs from its backup although it is whole.
+    pub fn warning(&self) -> Option<String> {
+        let deep = "Directories that lie over 2,048 names or 64 KiB deep are left out.";
+        let fixed = |dir| format!("{dir} lacks its owner or mode, since it leads to a volume.");
+        (self.notes.applied.lacks_deep_directories.then(|| deep.into())).or(self
+            .private
+            .fixed
+            .as_ref()
+            .map(fixed))
+    }
+
+    fn store(&self, cluster: &Cluster, volume: VolumeId) -> Result<()> {
+        let Self { is_on, epoch, swaps, .. } = *self;
+        let (notes, private_notes) =
+            (serde_json::to_string(&self.notes)?, serde_json::to_string(&self.private)?);
+        let new = Standby { is_on, epoch, swaps, notes, private_notes };
+        ask(cluster, volume, StandbyOp::Swap(new.into())).map(drop)
+    }
+}
+
+pub fn ask(cluster: &Cluster, volume: VolumeId, op: StandbyOp) -> Result<Reply> {
+    Ok(cluster.administer(FileId::root_of(volume), AdminOp::Standby(op))??)
+}
+
+/// Does something for each volume, and returns the results in order.
+pub fn for_each<T: Send>(
+    volumes: &[Placement],
+    work: impl Fn(&Placement) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let work = |volume: &Placement| work(volume).with_context(|| volume.path.clone());
+    thread::scope(|scope| {
+        let portions = volumes.chunks(volumes.len().div_ceil(AT_ONCE).max(1));
+        let threads: Vec<_> =
+            portions.map(|it| scope.spawn(|| it.iter().map(work).collect::<Vec<_>>())).collect();
+        threads.into_iter().flat_map(|it| it.join().expect("it does not panic")).collect()
+    })
+}

@@ -1,0 +1,297 @@
+//! The process that applies the backups of one volume, in one epoch. Its node starts it, and logs what it prints.
+//!
+//! It ends after any failure, since it may have been fenced. The next one goes on from what the volume's entry says.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use emberfs_admin::standby::{Notes, Order};
+use emberfs_backup::follow::{self, Applied, Follower};
+use emberfs_backup::{BackupId, Error, Repository, VolumeSettings};
+use emberfs_types::{
+    AdminOp, Epoch, FileId, Ownership, Placement, StandbyOp, TrashOp, VolumeId, erasure_tag,
+};
+use rustix::process::{Signal, set_parent_process_death_signal};
+
+use super::entry::{self, Entry};
+use crate::cluster::{Cluster, wait_for};
+use crate::show::safe;
+use crate::{undelete, volume};
+
+/// How often it looks for an order.
+const TICK: Duration = Duration::from_millis(200);
+/// It looks for news after a tenth of its last backup's age, within these limits.
+const LOOK_EVERY: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(5)];
+/// A listing may be wrong, so this often it plans although there is no news.
+const PLAN_EVERY: Duration = Duration::from_mins(1);
+const ERROR_MAX: usize = 2000;
+
+#[derive(Args)]
+pub struct Arguments {
+    config: PathBuf,
+    daemon: u32,
+    volume: u32,
+    epoch: u64,
+}
+
+struct Session<'a> {
+    cluster: &'a Cluster,
+    placement: Placement,
+    epoch: Epoch,
+    /// As it last read or wrote them.
+    notes: Notes,
+}
+
+impl Arguments {
+    pub fn run(&self) -> Result<()> {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        ensure!(
+            std::os::unix::process::parent_id() == self.daemon,
+            "only a node runs this command"
+        );
+        _ = emberfs_host::raise_descriptor_limit();
+        let (cluster, volume) = (&Cluster::configured_in(&self.config)?, VolumeId(self.volume));
+        let process =
+            emberfs_host::ancestry::owner_of_pid(std::process::id()).context("it has no pidfd")?;
+        let epoch = Epoch(self.epoch);
+        entry::ask(cluster, volume, StandbyOp::Follow(process, epoch))?;
+        // The node knows the placement even while the map is down.
+        let placements = crate::status::ask(&cluster.config.mount)?.placements;
+        let placement = placements.into_iter().find(|it| it.volume == volume);
+        let placement = placement.context("the node no longer has the volume")?;
+        let notes = Entry::wait(cluster, volume)?.notes;
+        let mut session = Session { cluster, placement, epoch, notes };
+        let Err(error) = session.follow() else { return Ok(()) };
+        let text: String = format!("{error:#}").chars().take(ERROR_MAX).collect();
+        let recorded = session.update(|entry| {
+            entry.notes.failures = entry.notes.failures.saturating_add(1);
+            entry.private.error = Some(text.clone());
+        });
+        // Otherwise it has only been replaced.
+        if recorded.is_ok() { Err(error) } else { Ok(()) }
+    }
+}
+
+impl Session<'_> {
+    fn follow(&mut self) -> Result<()> {
+        let (cluster, Placement { volume, path, .. }) = (self.cluster, self.placement.clone());
+        let repository = loop {
+            self.update(|_| {})?;
+            let access = Entry::wait(cluster, VolumeId::ROOT).context("/")?.private.access;
+            match access.filter(|it| it.url == self.notes.repo) {
+                Some(access) => {
+                    // A stolen node must not get this one to use its own credentials.
+                    access.expect_self_contained()?;
+                    let repository = Repository::open(&access)?;
+                    ensure!(
+                        repository.id() == self.notes.repo_id,
+                        "{} is another repository now",
+                        access.url
+                    );
+                    break repository;
+                }
+                None => thread::sleep(TICK),
+            }
+        };
+        let into = &cluster.path(&path);
+        wait_for("the volume to be started", || fs::read_dir(into).ok()?.next().transpose().ok())?;
+        let follower = Follower {
+            repository: &repository,
+            path: &path,
+            into,
+            marker: &self.notes.marker(),
+            cache: &cluster.config.standby_cache(volume),
+            lock_files: &Vec::from_iter(cluster.config.protections().lock_files),
+        };
+        let (mut seen, mut look_at, mut plan_at) = (None, Instant::now(), Instant::now());
+        loop {
+            let Entry { notes, .. } = self.update(|_| {})?;
+            let is_due = notes.order.map_or(Instant::now() >= look_at, |order| !order.is_done);
+            if !is_due || notes.is_doomed {
+                thread::sleep(TICK);
+                continue;
+            }
+            let began = Instant::now();
+            let news = Some(follower.news()?);
+            let cost = began.elapsed();
+            if notes.order.is_some() || news != seen || began >= plan_at {
+                self.round(&follower, notes.order)?;
+                (seen, plan_at) = (news.filter(|_| notes.order.is_none()), began + PLAN_EVERY);
+            }
+            let [least, most] = LOOK_EVERY;
+            let rest = self.notes.lag().map_or(least, |lag| (lag / 10).clamp(least, most));
+            look_at = Instant::now() + rest.max(4 * cost);
+        }
+    }
+
+    fn round(&mut self, follower: &Follower<'_>, order: Option<Order>) -> Result<()> {
+        self.finish_removal()?;
+        follower.catch_up(self.notes.applied.clone(), order.and_then(|it| it.at), self)?;
+        let finish = |Entry { notes, private, .. }: &mut Entry| {
+            (notes.failures, private.error) = (0, None);
+            if let Some(done) = notes.order.as_mut().filter(|it| Some(**it) == order) {
+                done.is_done = true;
+            }
+        };
+        self.update(finish).map(drop)
+    }
+
+    /// Changes the volume's entry, unless this follower has been replaced.
+    fn update(&mut self, change: impl Fn(&mut Entry)) -> Result<Entry> {
+        let entry = Entry::update(self.cluster, self.placement.volume, |entry| {
+            let Notes { id, repo, .. } = &self.notes;
+            let is_current =
+                (entry.epoch, entry.notes.id, &entry.notes.repo) == (self.epoch, *id, repo);
+            ensure!(entry.is_on && is_current, "the follower has been replaced");
+            change(entry);
+            Ok(())
+        })?;
+        self.notes = entry.notes.clone();
+        Ok(entry)
+    }
+
+    /// The volumes at or below a path in this one. An inner one comes before those around it.
+    fn volumes_below(&self, path: &Path) -> Result<Vec<Placement>> {
+        let (top, mut all) =
+            (Path::new(&self.placement.path).join(path), self.cluster.shown_volumes()?);
+        all.retain(|it| {
+            Path::new(&it.path).starts_with(&top) && it.volume != self.placement.volume
+        });
+        all.sort_by(|one, two| Path::new(&two.path).cmp(Path::new(&one.path)));
+        Ok(all)
+    }
+
+    fn remove(&mut self, path: &Path) -> Result<()> {
+        let volumes = self.volumes_below(path)?;
+        // The outer ones come first, so that their followers make no more.
+        for Placement { volume, path, .. } in volumes.iter().rev() {
+            // A promotion and this exclude each other, however long this process is paused afterwards.
+            Entry::update(self.cluster, *volume, |Entry { is_on, notes, .. }| {
+                ensure!(
+                    *is_on && !notes.applied.keeps_files,
+                    "{path} is no longer in the backups, but has files of its own. Copy what you need, and run \
+                     `emberfs standby follow` with --discard"
+                );
+                notes.is_doomed = true;
+                Ok(())
+            })?;
+        }
+        for Placement { volume, path, .. } in volumes {
+            self.update(|entry| entry.private.removing = Some((volume, path.clone())))?;
+            self.finish_removal()?;
+        }
+        Ok(())
+    }
+
+    fn finish_removal(&mut self) -> Result<()> {
+        if let Some((volume, path)) = self.update(|_| {})?.private.removing {
+            volume::Remove::of_doomed(self.cluster.path(path), volume).run()?;
+            self.update(|entry| entry.private.removing = None)?;
+        }
+        Ok(())
+    }
+
+    fn administer(&mut self, op: AdminOp) -> Result<()> {
+        self.update(|_| {})?;
+        self.cluster.administer(FileId::root_of(self.placement.volume), op)??;
+        Ok(())
+    }
+}
+
+#[expect(clippy::needless_pass_by_value, reason = "it is given to `map_err`")]
+fn refused(error: anyhow::Error) -> Error {
+    Error::Refused(format!("{error:#}"))
+}
+
+impl follow::Cluster for Session<'_> {
+    fn record(&mut self, applied: &Applied) -> Result<(), Error> {
+        let is_new = applied.unfinished().is_some_and(|it| it.1 == follow::Stage::Comparing);
+        let record = |entry: &mut Entry| {
+            entry.notes.applied.clone_from(applied);
+            entry.private.fixed.take_if(|_| is_new);
+        };
+        self.update(record).map(drop).map_err(refused)
+    }
+
+    fn inner_volumes(&mut self) -> Result<BTreeSet<PathBuf>, Error> {
+        let mut inner = BTreeSet::<PathBuf>::new();
+        for found in self.volumes_below(Path::new("")).map_err(refused)?.iter().rev() {
+            let path = Path::new(&found.path).strip_prefix(&self.placement.path);
+            let is_direct = |path: &&Path| inner.last().is_none_or(|last| !path.starts_with(last));
+            let Some(path) = path.ok().filter(is_direct) else { continue };
+            // Its removal may have been interrupted, and it may be wanted again.
+            if Entry::wait(self.cluster, found.volume).map_err(refused)?.notes.is_doomed {
+                self.remove(path).map_err(refused)?;
+            } else {
+                inner.insert(path.into());
+            }
+        }
+        Ok(inner)
+    }
+
+    fn last_backup(&mut self, volume: &Path, with_inner: bool) -> Result<Option<BackupId>, Error> {
+        let mut volumes = self.volumes_below(volume).map_err(refused)?;
+        volumes.drain(..if with_inner { 0 } else { volumes.len().saturating_sub(1) });
+        let backups = entry::for_each(&volumes, |it| {
+            Ok(Entry::wait(self.cluster, it.volume)?.notes.backup())
+        });
+        Ok(backups.map_err(refused)?.into_iter().flatten().max())
+    }
+
+    fn remove_volume(&mut self, volume: &Path) -> Result<(), Error> {
+        self.remove(volume).map_err(refused)
+    }
+
+    fn create_volumes(&mut self, volumes: &BTreeSet<PathBuf>) -> Result<(), Error> {
+        let top = self.cluster.path(&self.placement.path);
+        let mut create =
+            volume::Create::spread(volumes.iter().map(|it| top.join(it)).collect(), true);
+        let order = self
+            .update(|_| {})
+            .map_err(refused)?
+            .notes
+            .order
+            .map(|it| Order { is_done: false, ..it });
+        let Notes { repo, repo_id, .. } = self.notes.clone();
+        create.standby = Some(Notes { repo, repo_id, order, ..Notes::default() }.into());
+        if volumes.is_empty() { Ok(()) } else { create.run().map_err(refused) }
+    }
+
+    fn note_erasures(&mut self, paths: &[PathBuf]) -> Result<(), Error> {
+        let top = PathBuf::from(&self.placement.path);
+        // The path of a file that this volume no longer had is not known.
+        let paths =
+            paths.iter().map(|it| top.join(it)).chain(paths.is_empty().then(|| top.clone()));
+        paths.into_iter().try_for_each(|path| {
+            let tag = erasure_tag(path.as_os_str().as_encoded_bytes());
+            self.administer(AdminOp::Trash(TrashOp::RecordErasure(tag))).map_err(refused)
+        })
+    }
+
+    fn configure(
+        &mut self,
+        VolumeSettings { quota, retention_s }: VolumeSettings,
+    ) -> Result<(), Error> {
+        let [bytes, files] = [quota.bytes, quota.files].map(|limit| limit.or(Some(0)));
+        self.administer(AdminOp::SetQuota { bytes, files }).map_err(refused)?;
+        let retain =
+            undelete::ask(self.cluster, self.placement.volume, TrashOp::Retain(retention_s));
+        retain.map(drop).map_err(refused)
+    }
+
+    fn note_setback(&mut self, error: &Error) {
+        eprintln!("comparing every file, because {}", safe(error.to_string()));
+    }
+
+    fn note_fixed(&mut self, dir: &Path, wanted: Ownership) -> Result<(), Error> {
+        let path = Path::new(&self.placement.path).join(dir);
+        if path == Path::new("/") {
+            return volume::set_top(self.cluster, wanted).map_err(refused);
+        }
+        self.update(|entry| entry.private.fixed = Some(safe(&path))).map(drop).map_err(refused)
+    }
+}

@@ -1,0 +1,394 @@
+//! Follows a random history into a local directory, while steps are interrupted at random.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use emberfs_types::{Change, Edit, Entry, Inode, MetaKey, Name, VolumeId};
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rustix::io::Errno;
+
+use super::*;
+use crate::Erasure;
+use crate::test_site::Site;
+
+/// How many more changes succeed. Only one test uses it.
+static CHANGES_LEFT: AtomicI64 = AtomicI64::new(i64::MAX);
+
+pub fn interruption() -> rustix::io::Result<()> {
+    if CHANGES_LEFT.fetch_sub(1, Relaxed) > 0 { Ok(()) } else { Err(Errno::IO) }
+}
+
+/// So few that files and directories often take each other's.
+const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "x.lock"];
+
+/// For each path: the mode, the time, the contents, and the file's first path.
+type Described = BTreeMap<PathBuf, (u32, i64, Vec<u8>, PathBuf)>;
+
+struct Source {
+    site: Site,
+    rng: SmallRng,
+    files: BTreeMap<InodeId, (Inode, Vec<u8>)>,
+    entries: BTreeMap<(InodeId, &'static str), InodeId>,
+    last: u64,
+}
+
+impl Source {
+    fn new(seed: u64) -> Self {
+        let (site, rng) = (Site::new(), SmallRng::seed_from_u64(seed));
+        let files = [(InodeId::ROOT, (Inode::empty(Kind::Directory, 0o755, site.now), vec![]))];
+        Self { site, rng, files: files.into(), entries: BTreeMap::new(), last: 10 }
+    }
+
+    fn change(
+        &mut self,
+        id: InodeId,
+        with: Option<Change>,
+        data: &[u8],
+        edit: impl FnOnce(&mut Inode, &mut Vec<u8>),
+    ) {
+        self.site.now.seconds += 1;
+        let (inode, contents) = self.files.get_mut(&id).unwrap();
+        edit(inode, contents);
+        (inode.ctime, inode.size) = (self.site.now, contents.len() as u64);
+        let changes = [Change::PutInode(id, *inode)].into_iter().chain(with).collect();
+        self.site.digest(&Edit { changes, data: data.to_vec().into() });
+    }
+
+    fn write(&mut self, inode: InodeId, offset: usize, data: &[u8]) {
+        let (write, now) =
+            (Change::Write { inode, offset: offset as u64, fresh: false }, self.site.now);
+        self.change(inode, Some(write), data, |inode, contents| {
+            contents.resize(contents.len().max(offset + data.len()), 0);
+            contents[offset..][..data.len()].copy_from_slice(data);
+            inode.mtime = now;
+        });
+    }
+
+    fn link(&mut self, at @ (dir, name): (InodeId, &'static str), inode: InodeId) {
+        let (entry, now) = (Entry { inode, kind: self.files[&inode].0.kind }, self.site.now);
+        let put = Change::PutEntry { dir, name: Name::new(name.as_bytes()).unwrap(), entry };
+        self.entries.insert(at, inode);
+        self.change(dir, Some(put), b"", |dir, _| dir.mtime = now);
+        self.change(inode, None, b"", |inode, _| inode.links += 1);
+    }
+
+    fn unlink(&mut self, at @ (dir, name): (InodeId, &'static str)) -> InodeId {
+        let (inode, now) = (self.entries.remove(&at).unwrap(), self.site.now);
+        let removal = Change::RemoveEntry { dir, name: Name::new(name.as_bytes()).unwrap() };
+        self.change(dir, Some(removal), b"", |dir, _| dir.mtime = now);
+        self.change(inode, None, b"", |inode, _| inode.links -= 1);
+        inode
+    }
+
+    /// A file that loses its last name stays, as in the trash.
+    fn remove_tree(&mut self, at: (InodeId, &'static str)) {
+        let inode = self.entries[&at];
+        for name in NAMES {
+            if self.entries.contains_key(&(inode, name)) {
+                self.remove_tree((inode, name));
+            }
+        }
+        self.unlink(at);
+    }
+
+    fn paths(&self, dir: InodeId, path: &Path) -> Vec<(PathBuf, InodeId)> {
+        let names = NAMES.iter().filter_map(|&name| Some((name, *self.entries.get(&(dir, name))?)));
+        let below = names.flat_map(|(name, inode)| self.paths(inode, &path.join(name)));
+        [(path.into(), dir)].into_iter().chain(below).collect()
+    }
+
+    fn change_at_random(&mut self) {
+        let Self { rng, files, entries, .. } = self;
+        let is_live_directory = |it: &Inode| it.kind == Kind::Directory && it.links > 0;
+        let dirs = files.iter().filter(|it| is_live_directory(&it.1.0)).map(|it| *it.0);
+        let to = (dirs.choose(rng).unwrap(), NAMES.into_iter().choose(rng).unwrap());
+        let from = entries.keys().copied().choose(rng);
+        let others = files.iter().filter(|it| it.1.0.kind != Kind::Directory);
+        let other = others.map(|(&id, it)| (id, it.0.kind, it.1.len())).choose(rng);
+        let file = other.filter(|it| it.1 == Kind::File);
+        let is_free = !entries.contains_key(&to);
+        let (offset, len) =
+            (rng.random_range(0..=file.map_or(0, |it| it.2) + 9000), rng.random_range(1..30_000));
+        let (data, now) =
+            ((0..len).map(|it| (it * offset % 251) as u8).collect::<Vec<_>>(), self.site.now);
+        match (rng.random_range(0..20), from, other, file) {
+            (choice @ 0..8, ..) if is_free => {
+                let kind = [Kind::Directory, Kind::File, Kind::File, Kind::Symlink][choice % 4];
+                self.last += 1;
+                let (id, mode) =
+                    (InodeId(self.last), if kind == Kind::Symlink { 0o777 } else { 0o750 });
+                self.files
+                    .insert(id, (Inode { links: 0, ..Inode::empty(kind, mode, now) }, vec![]));
+                self.link(to, id);
+                match kind {
+                    Kind::File => self.write(id, 0, &data),
+                    Kind::Symlink => self.write(id, 0, id.to_string().as_bytes()),
+                    _ => {}
+                }
+            }
+            (8..12, Some(from), ..) => {
+                let is_inside =
+                    |at| self.paths(self.entries[at], Path::new("")).iter().any(|it| it.1 == to.0);
+                if from != to && !is_inside(&from) {
+                    let inode = self.unlink(from);
+                    if self.entries.contains_key(&to) {
+                        self.remove_tree(to);
+                    }
+                    self.link(to, inode);
+                }
+            }
+            (12, Some(from), ..) => self.remove_tree(from),
+            (13..15, _, Some((id, ..)), _) if is_free => self.link(to, id),
+            (15, _, Some((id, ..)), _) => self.change(id, None, b"", |inode, _| inode.mtime = now),
+            (16..18, _, _, Some((id, ..))) => self.write(id, offset, &data),
+            (choice @ 18.., _, _, Some((inode, _, size))) if offset < size => {
+                let end = if choice == 18 { size } else { size.min(offset + len) };
+                let punch = Change::Punch { inode, start: offset as u64, end: end as u64 };
+                self.change(inode, Some(punch), b"", |inode, contents| {
+                    contents[offset..end].fill(0);
+                    contents.truncate(if choice == 18 { offset } else { size });
+                    inode.mode ^= 0o040;
+                });
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the path, unless the volume has none.
+    fn erase(&mut self) -> Option<PathBuf> {
+        let at @ (dir, name) = self.entries.keys().copied().choose(&mut self.rng)?;
+        let path = self
+            .paths(InodeId::ROOT, Path::new(""))
+            .into_iter()
+            .find(|it| it.1 == dir)?
+            .0
+            .join(name);
+        self.remove_tree(at);
+        let (time, whole) = (self.site.now, Path::new("/").join(&path));
+        self.site.digest(&Edit::of([Change::put_meta(MetaKey::LastErasure, &time)]));
+        let path_bytes = whole.as_os_str().as_bytes();
+        let erasure =
+            Erasure { path: path_bytes, time, cluster: "mail", volume: VolumeId::ROOT, top: "/" };
+        self.site.repository.record_erasure(erasure).unwrap();
+        Some(path)
+    }
+
+    fn describe(&self) -> Described {
+        let paths = self.paths(InodeId::ROOT, Path::new("")).into_iter();
+        let shown = paths.filter(|(path, id)| {
+            !path.ends_with("x.lock") || self.files[id].0.kind == Kind::Directory
+        });
+        let line = |(path, id): (PathBuf, InodeId)| {
+            let (inode, contents) = &self.files[&id];
+            (path, id.0, (inode.st_mode(), inode.mtime.seconds, contents.clone()))
+        };
+        with_first_paths(shown.map(line).collect())
+    }
+}
+
+type Line = (PathBuf, u64, (u32, i64, Vec<u8>));
+
+fn with_first_paths(mut lines: Vec<Line>) -> Described {
+    lines.sort();
+    let mut first = BTreeMap::new();
+    let line = |(path, number, (mode, time, contents)): Line| {
+        let first = first.entry(number).or_insert_with(|| path.clone()).clone();
+        (path, (mode, time, contents, first))
+    };
+    lines.into_iter().map(line).collect()
+}
+
+fn describe(top: &Path) -> Described {
+    let line = |entry: walkdir::DirEntry| {
+        let (path, found) = (entry.path(), entry.metadata().unwrap());
+        let target = fs::read_link(path).map(|it| it.into_os_string().into_encoded_bytes());
+        let contents = target.or_else(|_| fs::read(path)).unwrap_or_default();
+        (
+            path.strip_prefix(top).unwrap().into(),
+            found.ino(),
+            (found.mode(), found.mtime(), contents),
+        )
+    };
+    with_first_paths(walkdir::WalkDir::new(top).into_iter().map(|it| line(it.unwrap())).collect())
+}
+
+#[derive(Default)]
+struct Recorder {
+    applied: Applied,
+    comparisons: usize,
+    erasures: usize,
+}
+
+impl Cluster for Recorder {
+    fn record(&mut self, applied: &Applied) -> Result<()> {
+        interruption().map_err(Error::file(""))?;
+        self.comparisons += usize::from(matches!(applied.step, Some((_, Stage::Comparing))));
+        self.applied.clone_from(applied);
+        Ok(())
+    }
+
+    fn inner_volumes(&mut self) -> Result<BTreeSet<PathBuf>> {
+        Ok(BTreeSet::new())
+    }
+
+    fn last_backup(&mut self, _: &Path, _: bool) -> Result<Option<BackupId>> {
+        unreachable!("it has no volumes inside")
+    }
+
+    fn remove_volume(&mut self, _: &Path) -> Result<()> {
+        unreachable!("it has no volumes inside")
+    }
+
+    fn create_volumes(&mut self, _: &BTreeSet<PathBuf>) -> Result<()> {
+        Ok(())
+    }
+
+    fn note_erasures(&mut self, _: &[PathBuf]) -> Result<()> {
+        self.erasures += 1;
+        Ok(())
+    }
+
+    fn configure(&mut self, _: VolumeSettings) -> Result<()> {
+        Ok(())
+    }
+
+    fn note_setback(&mut self, error: &Error) {
+        assert!(matches!(error, Error::Missing(_)), "{error}");
+    }
+
+    fn note_fixed(&mut self, _: &Path, _: Ownership) -> Result<()> {
+        unreachable!("it has no volumes inside")
+    }
+}
+
+struct Standby {
+    dir: tempfile::TempDir,
+    cluster: Recorder,
+}
+
+impl Standby {
+    fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join("top")).unwrap();
+        Self { dir, cluster: Recorder::default() }
+    }
+
+    fn catch_up(&mut self, source: &Source, changes: i64) -> Result<()> {
+        let [into, cache] = &["top", "cache"].map(|it| self.dir.path().join(it));
+        let (repository, lock_files) = (&source.site.repository, &["*.lock".into()]);
+        let follower =
+            Follower { repository, path: "/", into, marker: "marker".as_ref(), cache, lock_files };
+        CHANGES_LEFT.store(changes, Relaxed);
+        follower.catch_up(self.cluster.applied.clone(), None, &mut self.cluster)
+    }
+
+    fn describe(&self) -> Described {
+        describe(&self.dir.path().join("top"))
+    }
+}
+
+#[track_caller]
+fn assert_same(found: &Described, expected: &Described, seed: u64) {
+    let differs = |path: &&PathBuf| found.get(*path) != expected.get(*path);
+    let paths: BTreeSet<_> = found.keys().chain(expected.keys()).filter(differs).collect();
+    assert!(paths.is_empty(), "seed {seed}: {paths:?} differ");
+}
+
+fn follow_history(seed: u64) {
+    let (mut source, mut standby) = (Source::new(seed), Standby::new());
+    let mut saved = BTreeMap::new();
+    for round in 0..12 {
+        let changes = if round == 0 { 200 } else { source.rng.random_range(1..40) };
+        (0..changes).for_each(|_| source.change_at_random());
+        saved.insert(source.site.back_up().id, source.describe());
+        if round % 5 == 4 {
+            _ = fs::remove_dir_all(standby.dir.path().join("cache"));
+        }
+        // A later backup may come while a step is unfinished.
+        let mut limit = if round == 0 { i64::MAX } else { source.rng.random_range(0..30) };
+        while standby.catch_up(&source, limit).is_err() && (round % 3 != 1 || limit % 2 == 0) {
+            limit += source.rng.random_range(0..10);
+        }
+        let Applied { whole, step, .. } = standby.cluster.applied;
+        let mut found = standby.describe();
+        let mut expected = saved[&whole.unwrap().backup.unwrap()].clone();
+        if step.is_some() {
+            found.retain(|path, _| !path.starts_with("marker") && path != Path::new(""));
+            expected.remove(Path::new(""));
+        }
+        if standby.cluster.applied.unfinished().is_none() {
+            assert_same(&found, &expected, seed);
+        }
+    }
+    standby.catch_up(&source, i64::MAX).unwrap();
+    assert_same(&standby.describe(), &source.describe(), seed);
+    assert_eq!(standby.cluster.comparisons, 1, "seed {seed}");
+
+    for erasures in 1..=3 {
+        let before = standby.describe();
+        (0..10).for_each(|_| source.change_at_random());
+        let Some(path) = source.erase() else { break };
+        standby.catch_up(&source, i64::MAX).unwrap();
+        let left = before.keys().filter(|it| !it.starts_with(&path));
+        assert!(standby.describe().keys().eq(left), "seed {seed}");
+        assert_eq!(standby.cluster.erasures, erasures);
+        (0..10).for_each(|_| source.change_at_random());
+        source.site.back_up();
+        standby.catch_up(&source, i64::MAX).unwrap();
+        assert_same(&standby.describe(), &source.describe(), seed);
+    }
+}
+
+/// A damaged backup, or a repository that goes back, leaves the last one whole. A pruned one, or the volume's own files, cost a comparison.
+fn follow_through_damage() {
+    let (mut source, mut standby) = (Source::new(0), Standby::new());
+    (0..200).for_each(|_| source.change_at_random());
+    let (first, expected) = (source.site.back_up().id, source.describe());
+    fs::write(standby.dir.path().join("top/unsaved"), "mail").unwrap();
+    standby.cluster.applied =
+        Applied { has_own_files: true, keeps_files: true, ..Applied::default() };
+    standby.catch_up(&source, i64::MAX).unwrap();
+    let kept = |standby: &Standby| {
+        let is_aside = |path: &Path| path.to_str().unwrap().starts_with(crate::SET_ASIDE);
+        let (aside, rest): (Described, Described) =
+            standby.describe().into_iter().partition(|it| is_aside(&it.0));
+        assert!(aside.iter().any(|(path, it)| path.ends_with("unsaved") && it.2 == b"mail"));
+        rest
+    };
+    assert_same(&kept(&standby), &expected, 0);
+
+    (0..50).for_each(|_| source.change_at_random());
+    let damaged = source.site.back_up().id;
+    let volume = source.site.repository.volume(b"/");
+    let pack = crate::manifest::ObjectId { backup: damaged, number: 0 };
+    volume.storage().delete(&volume.object_name(pack)).unwrap();
+    let error = standby.catch_up(&source, i64::MAX).unwrap_err();
+    assert!(error.to_string().contains("cannot be applied"), "{error}");
+    assert_eq!(standby.cluster.applied.unfinished(), None);
+    assert!(expected.iter().skip(1).all(|(path, it)| standby.describe().get(path) == Some(it)));
+
+    source.site.back_up();
+    fs::create_dir(standby.dir.path().join("top/EMBERFS-MAYBE-MOVED-1")).unwrap();
+    let pruned = [first].into();
+    volume.enter_as_pruned(&pruned).and_then(|()| volume.delete_receipt(first)).unwrap();
+    volume.storage().delete(&volume.manifest_name(first)).unwrap();
+    standby.catch_up(&source, i64::MAX).unwrap();
+    assert_same(&kept(&standby), &source.describe(), 0);
+
+    let last = volume.backups().unwrap().pop().unwrap();
+    volume.enter_as_pruned(&[last].into()).and_then(|()| volume.delete_receipt(last)).unwrap();
+    volume.storage().delete(&volume.manifest_name(last)).unwrap();
+    let error = standby.catch_up(&source, i64::MAX).unwrap_err();
+    assert!(error.to_string().contains("no longer has the backup"), "{error}");
+    assert_same(&kept(&standby), &source.describe(), 0);
+}
+
+#[test]
+fn a_volume_is_a_whole_backup_or_says_that_it_is_not() {
+    follow_through_damage();
+    (0..8).for_each(follow_history);
+}
