@@ -177,7 +177,7 @@ Raising the limit on RocksDB's writes tenfold made no clear difference. Four nod
 | the same | 221,000 | 0.29, **1.26**, 0.32 | 0.3 0.2 0.3 0.3 0.2 0.3 0.3 0.3 0.9 1.7 1.6 0.5 0.6 0.3 0.3 |
 
 So the rate is met, but **the p99 rises by 1 ms, where the aim was 0.5.** At 128 bytes a file the transfer is just below `rebuild_floor_mb`, so the pacer cannot slow it. We have not found which thread delays the fsyncs.
-Files with more extents, and a volume of the target's 7.5 million files, have not been timed. With four busy cores for all the nodes, and with staging, the rate was 60,000.
+Files with more extents, and a volume of the target's 7.5 million files, have not been timed. With four busy cores for all the nodes the rate was 60,000 with staging. `scripts/thin-transfer` repeats the measurement, and gave 76,000 there without, for 300,000 files.
 
 A primary makes four thin copies at a time. They share one rate, so 48 at once would all be seated at the end, and would each pin a snapshot until then.
 
@@ -200,9 +200,38 @@ Nine nodes on four busy cores had 12 volumes, and seats were lent after 6 s. The
 
 The longest fsync took 2.9 s, which is one takeover, after that death. The noise here is more than a fifth, so the run shows only that none of the 100 ms reaches these volumes.
 
+## A site and then a server, with 48 nodes
+
+`scripts/lose-site-and-server DIR --led 1` runs 48 nodes and a real etcd. They shared four cores of a busy machine, in a build without LTO, with 48 small volumes and 190 fsyncs a second through the bare mount.
+Each probe waits for its own call, so a stall counts once, in the second in which it began. Seats are lent after 10 s. This is the second of two runs.
+
+| phase | seconds | fsyncs | p99, ms | the longest, s | p99 in each second |
+| --- | --- | --- | --- | --- | --- |
+| before | 12 | 2,284 | 12 | 0.02 | 12 12 12 12 16 15 13 11 10 11 13 11 |
+| 16 nodes die, and their seats are lent | 21 | 3,699 | 197 | 3.03 | 2990 122 84 59 73 51 109 22 113 114 128 209 65 82 71 37 82 15 33 38 |
+| seated | 12 | 2,267 | 26 | 0.04 | 25 24 34 21 17 24 27 26 28 21 27 31 |
+| all 32 survivors are killed and started in turn | 191 | 34,478 | 83 | 2.99 | 106 26 30 24 29 72 144 2489 21 23 27 78 95 21 and so on |
+| one survivor's flushes take 100 ms | 13 | 2,469 | 200 | 0.21 | 164 132 186 205 201 203 200 210 200 203 205 207 124 |
+| the survivor that leads the most dies | 12 | 2,228 | 28 | 2.63 | 2497 60 28 34 29 37 19 15 25 17 18 15 |
+
+No call failed on a server that was up. None of 49,880 synced messages was missing, when read without the site and the server, and again once every copy had its seat back, which took 2 s.
+The first run lost none of 48,521, and its longest call took 3.10 s. But the server that it killed had just rebooted, and led nothing, so the script now chooses its victims.
+
+| the slow survivor | fsyncs | p99, ms |
+| --- | --- | --- |
+| has no copy of the volume | 2,285 | 60 |
+| is a replica, and shares its site with another copy | 26 | 22 |
+| **is a replica, and is alone in its site** | 40 | **212** |
+| leads the volume, or is the caller | 118 | 213 |
+
+**So a slow disk misses the target of a fifth in one layout** (TH1). A takeover or the leveler can leave a volume with the full copy in T's site. By rule 11 each commit then waits for the third, and a flush of 100 ms makes it neither sick nor a straggler.
+Counting it as a straggler would hide the delay, but one site would then confirm mail alone for as long as that disk is slow. We kept the second site. Handing the volume to the slow node does not help, since its flush is needed either way. Moving T to the other site would, and was not built.
+
+With four volumes a node, the engine threads filled the four cores, and one node took over 11 s to start. We stopped that run.
+
 ## What is left
 
-1. A site's loss has run with nine nodes and small volumes, and not at 48.
+1. A site's loss has run with 48 nodes only on one machine, and with small volumes.
 2. If only T is left, and both full copies are destroyed, empty servers must first take their numbers. If `accept-loss` gives up writes that the owner has digested, rule 12 does not work, and rule 13 leaves a diverged owner, which must be emptied.
    Four nodes cannot use rule 13, since two are too few to give up the other two.
 3. A thin copy's own bare or damaged state is not reported to its primary.
