@@ -81,7 +81,7 @@ fn a_writer_outlasts_a_takeover_among_disks_that_are_known_to_be_slow() {
     let mut rig = Rig::new();
     let writer = rig.create(D);
     // Here a commit takes two flushes.
-    rig.flush_time = Duration::from_millis(220);
+    rig.flush_time = Duration::from_millis(330);
     let deliver = |rig: &mut Rig| rig.call(writer, append("new")).and(rig.call(writer, Op::Sync));
     (0..12).for_each(|_| assert!(deliver(&mut rig).is_ok()));
     rig.paused.push(A);

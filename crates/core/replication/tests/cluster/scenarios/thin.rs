@@ -346,17 +346,19 @@ fn a_former_thin_copy_imports_everything_before_it_gets_a_full_seat() {
 #[test]
 fn a_former_thin_copy_that_is_far_behind_does_not_catch_up_before_it_imports_everything() {
     let mut world = with_thin_copy();
+    world.run(ms(4000));
     world.crash(D);
     lend(&mut world, D, E);
     world.run(ms(30_000));
     world.act(A, |core, now| core.hand_over(now, V, C)).unwrap().unwrap();
     expect_primary(&mut world, &[C], ms(500));
     world.start(D);
+    assert!(world.node(D).horizon(V) > Index(0) && status(&world, D).digested > Index(0));
     world.tap = Some(Vec::new());
     replace(&mut world, E, D);
     let sent = world.tap.take().unwrap().into_iter().filter(|it| it.0 == D);
     let first = sent.map(|it| format!("{:?}", it.2)).find(|it| it.contains("Fetch")).unwrap();
-    assert!(first.contains("since: Index(0)"), "{first}");
+    assert!(first.contains("Wanted { since: Index(0)"), "{first}");
     expect_identical_copies(&mut world);
 }
 
