@@ -179,9 +179,8 @@ impl Arguments {
             match status_of(member, until)?.filter(|it| it.uptime < elapsed) {
                 Some(status) if status.health <= worst => return Ok(()),
                 _ if Instant::now() < until => thread::sleep(POLL),
-                Some(NodeStatus { problems, .. }) => {
-                    let what = problems.first().and_then(|it| it["what"].as_str());
-                    bail!("node {node} has restarted, but is not healthy: {}", what.unwrap_or("?"))
+                Some(NodeStatus { worst_problem, .. }) => {
+                    bail!("node {node} has restarted, but is not healthy: {worst_problem}")
                 }
                 None => bail!("node {node} has not restarted, or has not come back"),
             }
@@ -190,12 +189,10 @@ impl Arguments {
 }
 
 /// The fields of `status --json` that every release has.
-#[derive(Deserialize)]
 struct NodeStatus {
-    node: NodeId,
     uptime: Duration,
     health: Health,
-    problems: Vec<Value>,
+    worst_problem: String,
 }
 
 /// A node's status, if it answers.
@@ -207,8 +204,14 @@ fn status_of(member: &Member, until: Instant) -> Result<Option<NodeStatus>> {
         values.next().and_then(Result::ok)
     });
     run_on(member, "emberfs status --json", until, pipe, Stdio::null())?;
-    let status: Option<NodeStatus> = reader.join().expect("it does not panic");
-    Ok(status.filter(|it| it.node == member.node))
+    let status: Option<Value> = reader.join().expect("it does not panic");
+    Ok(status.filter(|it| it["node"] == member.node.0).and_then(|it| {
+        Some(NodeStatus {
+            uptime: Duration::deserialize(&it["uptime"]).ok()?,
+            health: Health::deserialize(&it["health"]).ok()?,
+            worst_problem: it["problems"][0]["what"].as_str().unwrap_or("?").into(),
+        })
+    }))
 }
 
 /// Runs a command on a server, and gives up on it soon after `until`.
