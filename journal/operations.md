@@ -12,3 +12,5 @@ A lease that expires within a step adds round trips, so each budget has a tenth 
 
 That was not enough. In one CI run, a `FETCH` away from the primary took 8 commits against a budget of 5. Probably Dovecot synced the Maildir again, as it does by the clock, but we did not trace that.
 The budgets stayed, and a step now fails only if it exceeds its budget in each of three runs. That misses a regression that strikes only sometimes.
+
+We found no way to make these counts exact, since Dovecot and the leases both go by the clock. What can be exact is now counted in virtual time instead: `directed/far_names.rs` holds [a far delivery's lookups](far-deliveries.md) to one number.
