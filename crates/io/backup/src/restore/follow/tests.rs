@@ -387,8 +387,34 @@ fn follow_through_damage() {
     assert_same(&kept(&standby), &source.describe(), 0);
 }
 
+/// The directory of a file that grows does not change, so its name comes from the hints.
+fn follow_appends() {
+    let (mut source, mut standby) = (Source::new(0), Standby::new());
+    let (inode, kind, site) = (InodeId(5), Kind::File, &mut source.site);
+    let put = |number: u64| {
+        let (dir, name) = (InodeId::ROOT, Name::new(number.to_string().as_bytes()).unwrap());
+        let entry = Entry { inode: InodeId(number), kind };
+        [Change::PutInode(entry.inode, site.file(0)), Change::PutEntry { dir, name, entry }]
+    };
+    let edit = Edit::of((5..5000).flat_map(put).chain([site.touch_top()]));
+    site.digest(&edit);
+    source.files.insert(inode, (source.site.file(0), Vec::new()));
+    let whole = source.site.back_up().uploaded_bytes;
+    standby.catch_up(&source, i64::MAX).unwrap();
+    for at in 0..3 {
+        source.write(inode, at, b"m");
+        source.site.back_up();
+        let before = source.site.repository.downloaded_bytes();
+        standby.catch_up(&source, i64::MAX).unwrap();
+        let read = source.site.repository.downloaded_bytes() - before;
+        assert!(at == 0 || read < whole / 4, "{read} of {whole} bytes");
+    }
+    assert_eq!(fs::read(standby.dir.path().join("top/5")).unwrap(), b"mmm");
+}
+
 #[test]
 fn a_volume_is_a_whole_backup_or_says_that_it_is_not() {
+    follow_appends();
     follow_through_damage();
     (0..8).for_each(follow_history);
 }
