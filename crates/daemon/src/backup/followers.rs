@@ -32,6 +32,9 @@ pub fn run(context: &Context, config_file: &Path) {
     let mut followers = BTreeMap::<VolumeId, Follower>::new();
     loop {
         thread::sleep(TICK);
+        if followers.is_empty() && !context.has_standby() {
+            continue;
+        }
         let Some(status) = context.node_status() else { continue };
         let notes: BTreeMap<_, _> = status.standby().collect();
         followers.retain(|&volume, it| {

@@ -21,16 +21,17 @@ mod shedding;
 mod state;
 mod upkeep;
 
+use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use emberfs_admin::backup::{Message, Order, Report, Settings, Stage, Status};
 use emberfs_admin::{self as admin, Config, Request, Response};
 use emberfs_rocks::Snapshots;
-use emberfs_types::{AdminOp, FileId, NodeId, Standby, TrashOp, Version, VolumeId};
+use emberfs_types::{AdminOp, FileId, NodeId, Placement, Standby, TrashOp, Version, VolumeId};
 
 use state::State;
 use upkeep::Queue;
@@ -46,6 +47,8 @@ struct Context {
     state: State,
     to_check: Queue,
     to_prune: Queue,
+    /// The volumes of which the map has ever given this node a copy, unless they have been removed.
+    held: Mutex<BTreeSet<VolumeId>>,
 }
 
 impl Context {
@@ -75,6 +78,12 @@ impl Context {
         self.snapshots.take(volume).ok()??.standby().ok()?
     }
 
+    /// Whether any of this node's copies is part of a standby. Unlike a status, this disturbs no engine thread.
+    fn has_standby(&self) -> bool {
+        let held = self.held.lock().expect("a panic has stopped the node").clone();
+        held.into_iter().any(|volume| self.standby(volume).is_some_and(|it| it.is_on))
+    }
+
     fn node_status(&self) -> Option<Box<admin::Status>> {
         match admin::ask_at(&self.config.runtime_dir(), &Request::Status) {
             Ok(Response::Status(status)) => Some(status),
@@ -92,9 +101,15 @@ pub(crate) struct Backups {
 impl Backups {
     pub fn start(config: &Config, file: &Path, snapshots: Snapshots) -> io::Result<Self> {
         let state = State::new(config.backup.as_ref());
-        let (to_check, to_prune) = Default::default();
-        let context =
-            Arc::new(Context { config: config.clone(), snapshots, state, to_check, to_prune });
+        let (to_check, to_prune, held) = Default::default();
+        let context = Arc::new(Context {
+            config: config.clone(),
+            snapshots,
+            state,
+            to_check,
+            to_prune,
+            held,
+        });
         let (inbox, messages) = mpsc::sync_channel(INBOX_MAX);
         let shared = Arc::clone(&context);
         let dispatch = move || dispatcher::run(&shared, &messages);
@@ -116,6 +131,15 @@ impl Backups {
             thread::Builder::new().name(name.into()).spawn(move || serve(&shared, &settings))?;
         }
         Ok(Self { inbox, context })
+    }
+
+    pub fn note_placement(&self, placement: &Placement) {
+        let mut held = self.context.held.lock().expect("a panic has stopped the node");
+        if placement.copies.contains(&self.context.config.node) {
+            held.insert(placement.volume);
+        } else if placement.is_removed() {
+            held.remove(&placement.volume);
+        }
     }
 
     pub fn receive(&self, message: Message) {

@@ -170,6 +170,7 @@ impl Coordinator {
             match heard {
                 Heard::Volume(entry) => {
                     self.volumes.note_nonce(&entry);
+                    self.backups.note_placement(&entry);
                     mailboxes.broadcast(|| Input::Event(Event::Map(MapEvent::Seen(entry.clone()))));
                 }
                 Heard::Removal(volume) => {

@@ -242,6 +242,7 @@ impl Coordinator {
                     &event
                 {
                     self.volumes.note_nonce(entry);
+                    self.backups.note_placement(entry);
                     self.refuse_revival(entry);
                     self.map_cache.add(&Heard::Volume(entry.clone()));
                 }
