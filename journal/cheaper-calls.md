@@ -25,7 +25,7 @@ No function of ours has 2%. The bare mount's profile is as flat, and half of it 
 ## What each cut gains
 
 [An earlier round](work-per-call.md) dropped several of these, because each was lost in the noise between runs. Two clusters side by side on the same cores still differed by 5%.
-So a trial build drew every switch afresh each 40 ms, and we regressed the differences between neighbouring slices on the switches and the number of calls.
+So [a trial build](cheaper-calls-switches.patch) drew every switch afresh each 40 ms, and we regressed the differences between neighbouring slices on the switches and the number of calls.
 A minute then gives each effect to 0.3%. Two switches that did nothing came out at 0.0 and -0.5.
 
 | | % of the engine's time |
