@@ -141,3 +141,8 @@ We also tried this in SH2, RT6 and NL1. A review found that a slow reload or an 
 
 About 1,300 cluster tests ran once each beside a load average of 60 to 220, and one failed. In V2a, node 4 did not list a directory within 40 s of its restart. The nodes' logs were not kept, and the case then passed
 over 100 times, most of them on crowded cores. It is untraced. That rig now prints the end of each node's log when it fails.
+
+## A replica that found room on a shared disk
+
+`a_full_disk_gives_enospc…` waited in vain, once, for the primary to say that node 2's disk was full. The three nodes share one small disk. Node 2's log showed it full, and ample again half a second later, while nodes 1 and 3 stayed full.
+Each node adds the room that it can reclaim, and has its own hysteresis, so the primary was right. The test now demands that the primary names at least one replica, and exactly those that call their own disks full.

@@ -98,9 +98,14 @@ fn a_full_disk_gives_enospc_loses_nothing_and_can_be_emptied() {
     let (confirmed, error) = (0..512).find_map(fail).expect("the disk fills");
     assert_eq!(error.kind(), ErrorKind::StorageFull);
     assert!(confirmed > 20, "only {confirmed} MB fitted");
-    let problems = || crate::status(&cluster, 1).problems();
-    let is_told = || problems().iter().any(|it| it.what.starts_with("Node 2's disk is full"));
-    wait_for("the primary to name a replica's full disk", || is_told().then_some(())).unwrap();
+    let says = |node, text: &str| {
+        crate::status(&cluster, node).problems().iter().any(|it| it.what.starts_with(text))
+    };
+    // The nodes share the disk, but each counts the room that it can reclaim, so one may find enough.
+    let is_named = |node| says(1, &format!("Node {node}'s disk is full"));
+    let is_right = |node| is_named(node) == says(node, "This node's disk is full");
+    let is_told = || (is_named(2) || is_named(3)) && is_right(2) && is_right(3);
+    wait_for("the primary to name the replicas' full disks", || is_told().then_some(())).unwrap();
 
     cluster.nodes().for_each(|node| cluster.kill(node).unwrap());
     cluster.nodes().for_each(|node| cluster.start(node).unwrap());
