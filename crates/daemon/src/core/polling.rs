@@ -9,6 +9,10 @@
 //! *convoy*: all of them wait for the one that has just been woken. The scheduler often queues that
 //! process behind the polling thread that woke it, for milliseconds. So during a convoy, the thread
 //! yields whenever it is idle.
+//!
+//! The scheduler queues other callers there too, although processors are idle. Behind a thread that has a raised
+//! priority and never sleeps, they wait for tens of milliseconds. So while some processors are idle, a polling thread
+//! is *polite*: it has the normal priority, and yields whenever it is idle (`journal/polite-polling.md`).
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -20,6 +24,7 @@ use emberfs_host::BulkProcessors;
 use emberfs_journal::FileJournal;
 use emberfs_types::Instant;
 use rustix::process::{Pid, getpriority_process, setpriority_process};
+use rustix::thread::gettid;
 
 use super::completion;
 use super::flusher::Flusher;
@@ -97,6 +102,9 @@ fn cores() -> usize {
 pub struct Poller {
     mode: Polling,
     is_polling: bool,
+    is_polite: bool,
+    /// The thread's nice value with and without its raised priority.
+    nice: [i32; 2],
     policy: Policy,
     schedstat: SchedStat,
     /// The flusher, if this thread shares its processor with it while polling.
@@ -106,12 +114,17 @@ pub struct Poller {
 }
 
 impl Poller {
-    /// Must be called on the engine thread.
+    /// Must be called on the engine thread, whose priority it raises.
     pub fn new(mode: Polling, flusher: Option<Flusher>) -> Self {
+        let nice = || getpriority_process(Some(gettid())).unwrap_or_default();
+        let normal = nice();
+        prioritize(gettid());
         let is_cramped = mode == Polling::Auto && cores() < CORES_FOR_CORE;
         Self {
             mode: if is_cramped { Polling::Never } else { mode },
             is_polling: false,
+            is_polite: false,
+            nice: [nice(), normal],
             policy: Policy::default(),
             schedstat: SchedStat::open("thread-self"),
             flusher,
@@ -138,7 +151,7 @@ impl Poller {
 
     /// Ends a pass of the loop that found nothing to do.
     pub fn idle(&self, now: Instant) {
-        if now < self.policy.convoy_ends {
+        if self.is_polite || now < self.policy.convoy_ends {
             yield_now();
         }
     }
@@ -160,6 +173,13 @@ impl Poller {
         self.mode != Polling::Never && now >= self.policy.backoff_ends
     }
 
+    /// A thread that has raised its priority once may do so again. A failure affects only speed.
+    fn set_polite(&mut self, is_polite: bool) {
+        if std::mem::replace(&mut self.is_polite, is_polite) != is_polite {
+            _ = setpriority_process(Some(gettid()), self.nice[usize::from(is_polite)]);
+        }
+    }
+
     /// What [`Self::polls`] last said.
     pub const fn is_polling(&self) -> bool {
         self.is_polling
@@ -174,6 +194,7 @@ impl Poller {
             Polling::Never => false,
             Polling::Auto => self.policy.polls(now, || (self.schedstat.time_queued(), lent())),
         };
+        self.set_polite(self.is_polling && emberfs_host::are_some_processors_idle());
         if self.is_polling && !is_busy && now - self.bulk_checked >= PERIOD {
             self.bulk_checked = now;
             self.bulk_processors.leave_if_in_use();
@@ -279,6 +300,16 @@ mod tests {
         let steps = [(1, false), (2, true), (90, false), (2990, false), (3000, false)];
         let found = steps.map(|(ms, is_behind)| polls(ms, is_behind));
         assert_eq!([found[0], found[1], found[2], found[4]], [true, false, false, true]);
+    }
+
+    #[test]
+    fn a_polite_thread_has_its_first_priority_and_then_gets_the_raised_one_back() {
+        let nice = || getpriority_process(Some(gettid())).unwrap();
+        let (normal, mut poller, raised) = (nice(), Poller::new(Polling::Always, None), nice());
+        for (is_polite, expected) in [(true, normal), (true, normal), (false, raised)] {
+            poller.set_polite(is_polite);
+            assert_eq!(nice(), expected);
+        }
     }
 
     /// The same in a convoy that comes by every 20 ms, for a few calls.

@@ -19,7 +19,7 @@ use super::balance::{self, Balancer, Load, Move};
 use super::dispatcher::Dispatcher;
 use super::flusher::Flusher;
 use super::mailbox::Inbox;
-use super::polling::{self, Poller};
+use super::polling::Poller;
 use super::readiness::{PollSet, Ready};
 use super::shard::Shard;
 use super::shard_pool::ShardPool;
@@ -105,7 +105,6 @@ impl Worker {
 
     /// Serves until it is told to stop, or until the daemon cannot go on.
     pub fn run(mut self, polling: Polling, flusher: Option<Flusher>) -> Result<(), Error> {
-        polling::prioritize(rustix::thread::gettid());
         emberfs_alloc::keep_freed_blocks();
         let mut poller = Poller::new(polling, flusher);
         let runtime_dir = self.common.runtime_dir.clone();
