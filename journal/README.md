@@ -158,7 +158,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Splicing a damaged index](splicing.md)
 - [Erasing a user](erasure.md)
 - [Settings, `du`, and the speed of a restore](operators-day.md)
-- [Experiments at scale, before release 0.3](scale-experiments.md)
+- [Experiments at scale, before release 0.3](scale-experiments.md), and [the figures up to release 0.4](scale-figures.md)
 
 ## How we know
 
@@ -810,6 +810,9 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [BD1. Closes were charged for a freeze that had ended](bugs/bd1-closes-inherit-a-freeze.md)
 - [O4. Changing `seal.key`](bugs/o4-changing-the-seal-key.md)
 - [LI2d. A handler that forked during the search for a path's mount crashed its child](bugs/li2d-fork-in-the-search-for-a-mount.md)
+- [DF4. A process that defers was killed for a close, long after its error](bugs/df4-killed-for-a-close-after-exec.md)
+- [A process that had used every descriptor was killed at its exit](bugs/killed-without-its-exit-guard.md)
+- [Y13. A call on a lazy directory could take 8 s across two faults](bugs/y13-upgrade-starts-a-new-deadline.md)
 - [UF1. A holder that locked again during a takeover lost its `flock`](bugs/uf1-holder-queues-for-its-own-lock.md)
 - [VL1. A `flock` that an upgrade had lost came back in a takeover](bugs/vl1-dropped-flock-comes-back.md)
 - [VL4. Two readers that tried to upgrade a `flock` never got it](bugs/vl4-failed-upgrade-keeps-its-flock.md)

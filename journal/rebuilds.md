@@ -139,7 +139,7 @@ A timer on the primary would have been simpler, but would also have prolonged th
 
 ## 100,000 packs
 
-[scale.md](../docs/scale.md#a-node-with-100000-packs) has the figures. One was bad: with a dead disk the daemon used 27% of a core, in place of 5%, to search all packs for those that were unreachable.
+[scale.md](scale-figures.md#a-node-with-100000-packs) has the figures. One was bad: with a dead disk the daemon used 27% of a core, in place of 5%, to search all packs for those that were unreachable.
 It did so under a lock that digests need. The table is now indexed by disk, which made that 12%.
 
 ## The design's fault tests

@@ -87,7 +87,7 @@ One machine cannot tell, since its nodes share their cores, and the survivors in
 
 ## 48 machines
 
-The answers are yes, no, and 6 to 8% of a loaded daemon's processor time. [scale.md](../docs/scale.md#a-lost-site) has the method. We lost the site five times, each time with etcd's leader.
+The answers are yes, no, and 6 to 8% of a loaded daemon's processor time. [scale.md](scale-figures.md#a-lost-site) has the method. We lost the site five times, each time with etcd's leader.
 None of 5.9 million fsyncs on the survivors failed or was lost, nor any of the 126,000 that were recorded on the lost site. Every probe's file held its messages once and in order.
 
 | run, in order | served after expiry: median, worst | over 0.5 s | median p99 before, and 10 to 20 s after | survivors whose p99 was then over 1 s | longest delivery |

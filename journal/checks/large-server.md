@@ -2,7 +2,7 @@
 
 > - **Problem.** Our largest node had 31 million files, on eight busy cores, and no catch-up had run beyond 5 million.
 > - **Method.** `scripts/large-server` ran once on the release build of 495c22b1, with 32 processors and 128 GiB. One cluster grew from 5 to 50 million files.
-> - **Result.** Start, takeover, the heap and mail's p99 hardly grew, and a catch-up took 17.8 s. Backups miss their targets. [The manual](../../docs/scale.md#a-large-server) has the table.
+> - **Result.** Start, takeover, the heap and mail's p99 hardly grew, and a catch-up took 17.8 s. Backups miss their targets. [The manual](../scale-figures.md#a-large-server) has the table.
 
 ## The run
 
