@@ -44,7 +44,7 @@ We then gave the same script eight clients that log in, eight that deliver, and 
 | 200 | 3.4 | 4.3 | 5.1 | 5.4 |
 | 600 | 3.6 | 6.6 | 8.6 | 9.1 |
 
-So the target of 6 s held for 200 and not for 600. After the takeover the clients came back at about 100 a second in both runs. 
+So the target of 6 s held for 200 and not for 600. After the takeover the clients came back at about 100 a second in both runs.
 A real server's 10,000 clients would return through a thousand other servers, and be served by up to 32 new primaries. Nobody has measured that.
 
 ## Where a crowd's time goes

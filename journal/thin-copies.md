@@ -124,7 +124,7 @@ Two of 1,600 seeds of `--thin --packs` lost nothing, but missed the simulator's 
 | 1222 | A former thin copy that was given a full seat first caught up, and then imported everything. A learner tells its condition only once its log connects. | A learner of unknown condition is told at once that it may lack nothing. |
 | 1222, with later timing | An owner was cut off during its return, and was then passed over for 30 s. In that time the loss of T's site stops the volume. | Only an owner that fails without having been away has to wait. |
 | 45 | Two nodes had unfinished copies, and the planner heard of whichever had reported last. It chose the one with 0.6 MB over the one with 4.5. | It hears of the one that is being filled, or else of the one that has got furthest. |
-| 45, with later timing | An owner's rounds of catching up never ended. Each took 60 to 300 ms, the history held 140 ms of writes, and the writers were too light to be slowed. A real node's history is far longer, but all its volumes share it. | Once a replica's rounds stop shrinking, its volume may keep up to 4 MiB beyond the bound, but at most as much again. Without that second limit, a replica with a tiny journal fell behind once more. |
+| 45, with later timing | An owner's rounds of catching up never ended. Each took 60 to 300 ms, the history held 140 ms of writes, and the writers were too light to be slowed. A real node's history is far longer, but all its volumes share it. | Once a replica's rounds stop shrinking, its volume may keep up to 4 MiB beyond the bound, but at most as much again. Without that second limit `catching_up_ends_under_load` failed, whose journal has 64 KiB. We did not trace why. |
 
 ## On real nodes
 
