@@ -175,8 +175,9 @@ Raising the limit on RocksDB's writes tenfold made no clear difference. Four nod
 | nothing | 292,000 | | |
 | 1,000 fsyncs a second | 229,000 | 0.34, **1.38**, 0.31 | 0.4 0.3 0.3 0.3 0.4 0.3 0.3 0.6 0.4 2.3 1.8 0.5 0.6 0.3 0.3 |
 | the same | 221,000 | 0.29, **1.26**, 0.32 | 0.3 0.2 0.3 0.3 0.2 0.3 0.3 0.3 0.9 1.7 1.6 0.5 0.6 0.3 0.3 |
+| the same, by `scripts/thin-transfer` on a quiet machine; medians of the seconds | 226,000 | 0.58, **1.25**, 0.52 | 0.7 0.6 0.5 0.6 0.6 0.6 0.5 0.8 2.2 1.3 2.4 1.1 0.6 0.5 0.5 |
 
-So the rate is met, but **the p99 rises by 1 ms, where the aim was 0.5.** At 128 bytes a file the transfer is just below `rebuild_floor_mb`, so the pacer cannot slow it. We have not found which thread delays the fsyncs.
+So the rate is met, but **the p99 rises by 0.7 to 1 ms, where the aim was 0.5.** At 128 bytes a file the transfer is just below `rebuild_floor_mb`, so the pacer cannot slow it. We have not found which thread delays the fsyncs.
 Files with more extents, and a volume of the target's 7.5 million files, have not been timed. With four busy cores for all the nodes the rate was 60,000 with staging. `scripts/thin-transfer` repeats the measurement, and gave 76,000 there without, for 300,000 files.
 
 A primary makes four thin copies at a time. They share one rate, so 48 at once would all be seated at the end, and would each pin a snapshot until then.
