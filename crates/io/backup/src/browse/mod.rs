@@ -27,7 +27,7 @@ use fresh::Fresh;
 
 const ERASURES_LIFE_MAX: Duration = Duration::from_secs(1);
 const TIMES_LIFE_MAX: Duration = Duration::from_secs(10);
-/// An index can take 80 MB.
+/// An index can take 90 MB.
 const INDEXES_CACHED: usize = 16;
 const VIEWS_CACHED: usize = 256;
 const BACKUPS_CACHED: usize = 4096;

@@ -10,7 +10,7 @@ mod writer;
 use std::collections::BTreeSet;
 use std::iter::Peekable;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use emberfs_types::{Cookie, InodeId};
@@ -26,10 +26,11 @@ pub use row::{Attributes, Extent, Key, Part, Row, Value};
 pub use selection::Selection;
 pub use writer::RunWriter;
 
-/// These bound the memory of an open index to about 80 MB.
+/// These bound the memory of an open index to about 90 MB.
 const TABLES_CACHED: usize = 32;
 const FOOTERS_CACHED: usize = 1024;
 const BLOCKS_CACHED: usize = 2048;
+const ATTRIBUTES_CACHED: usize = 1 << 16;
 
 /// Tables whose keys follow one another.
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,6 +70,8 @@ pub struct Index<'a> {
     cache: TableCache,
     /// The keys of the rows that reads pass over.
     hidden: BTreeSet<Key>,
+    /// See [`Self::preload`].
+    preloaded: OnceLock<Cache<InodeId, Attributes>>,
 }
 
 enum TableCache {
@@ -81,12 +84,18 @@ enum TableCache {
 impl<'a> Index<'a> {
     pub fn for_scans(volume: VolumeStore<'a>, runs: Vec<Run>) -> Self {
         let cache = TableCache::Tables(Cache::new(TABLES_CACHED));
-        Self { volume, runs, cache, hidden: BTreeSet::new() }
+        Self { volume, runs, cache, hidden: BTreeSet::new(), preloaded: OnceLock::new() }
     }
 
     pub fn for_lookups(volume: VolumeStore<'a>, runs: Vec<Run>) -> Self {
         let (footers, rows) = (Cache::new(FOOTERS_CACHED), Cache::new(BLOCKS_CACHED));
-        Self { volume, runs, cache: TableCache::Blocks { footers, rows }, hidden: BTreeSet::new() }
+        Self {
+            volume,
+            runs,
+            cache: TableCache::Blocks { footers, rows },
+            hidden: BTreeSet::new(),
+            preloaded: OnceLock::new(),
+        }
     }
 
     pub fn without(self, hidden: BTreeSet<Key>) -> Self {
@@ -121,6 +130,24 @@ impl<'a> Index<'a> {
     pub fn entries_at(&self, dir: InodeId, cookie: Cookie) -> Cursor<'_> {
         let next = Cookie(cookie.0.saturating_add(1));
         self.cursor(&self.runs, &(Key::first_entry(dir, cookie)..Key::first_entry(dir, next)))
+    }
+
+    /// Reads the attributes of many inodes with far fewer requests than their lookups would take.
+    pub fn preload(&self, mut inodes: BTreeSet<InodeId>) -> Result<()> {
+        let known = self.preloaded.get_or_init(|| Cache::new(ATTRIBUTES_CACHED));
+        inodes.retain(|inode| !known.contains_key(inode));
+        let selection = Selection::new(self, &inodes);
+        let mut rows = selection.scan(self.runs.len());
+        while let Some((key, value)) = rows.next()? {
+            if let Value::Attributes(attributes) = value {
+                known.insert(key.inode, attributes);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn preloaded(&self, inode: InodeId) -> Option<Attributes> {
+        self.preloaded.get()?.get(&inode)
     }
 
     pub fn get(&self, key: &Key) -> Result<Option<Value>> {

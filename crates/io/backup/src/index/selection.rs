@@ -8,9 +8,9 @@ use emberfs_types::InodeId;
 use quick_cache::sync::Cache;
 
 use super::{Cursor, Footer, Index, Key, Row, Rows, Run, TABLES_CACHED, Table, flatten};
-use crate::Result;
 use crate::crypto::Block;
 use crate::manifest::ObjectId;
+use crate::{Result, parallel};
 
 /// More blocks of one table than this are downloaded in one request, with all that lies between them.
 const REQUESTS_MAX: usize = 16;
@@ -25,7 +25,7 @@ pub struct Selection<'a> {
 
 impl<'a> Selection<'a> {
     pub fn new(index: &'a Index<'a>, inodes: &'a BTreeSet<InodeId>) -> Self {
-        Self { index, inodes, tables: Cache::new(TABLES_CACHED) }
+        Self { index, inodes, tables: Cache::new(2 * TABLES_CACHED) }
     }
 
     /// As [`Index::scan`], for these inodes alone.
@@ -33,20 +33,31 @@ impl<'a> Selection<'a> {
         Cursor::new(self.index.runs[..runs].iter().map(|run| self.rows(run)))
     }
 
+    /// The inodes of a Maildir lie all over the volume, so the tables are downloaded side by side.
     fn rows<'b>(&'b self, run: &'b Run) -> Rows<'b> {
-        let tables = self.wanted(&run.tables, |table| &table.first);
-        Box::new(tables.flat_map(move |table| {
-            let blocks = self.tables.get_or_insert_with(&table.id, || self.download(table));
-            let cipher = self.index.volume.cipher(table.id);
-            flatten(blocks.map(move |blocks| {
-                (0..blocks.len()).flat_map(move |at| {
-                    let (block, sealed) = &blocks[at];
-                    flatten(cipher.open_value(block.offset, sealed).map(|rows: Vec<Row>| {
-                        rows.into_iter().filter(|(key, _)| self.inodes.contains(&key.inode)).map(Ok)
-                    }))
-                })
-            }))
+        let tables: Vec<_> = self.wanted(&run.tables, |table| &table.first).collect();
+        let groups: Vec<_> = tables.chunks(parallel::THREADS).map(<[_]>::to_vec).collect();
+        let fetch = |table: &Table| {
+            Ok((table.id, self.tables.get_or_insert_with(&table.id, || self.download(table))?))
+        };
+        Box::new(groups.into_iter().flat_map(move |group| {
+            let tables = parallel::map(group, fetch).map(Vec::into_iter);
+            flatten(tables.map(|all| all.flat_map(|(id, blocks)| self.rows_in(id, blocks))))
         }))
+    }
+
+    fn rows_in(
+        &self,
+        table: ObjectId,
+        blocks: Arc<SealedBlocks>,
+    ) -> impl Iterator<Item = Result<Row>> {
+        let cipher = self.index.volume.cipher(table);
+        (0..blocks.len()).flat_map(move |at| {
+            let (block, sealed) = &blocks[at];
+            flatten(cipher.open_value(block.offset, sealed).map(|rows: Vec<Row>| {
+                rows.into_iter().filter(|(key, _)| self.inodes.contains(&key.inode)).map(Ok)
+            }))
+        })
     }
 
     fn download(&self, table: &Table) -> Result<Arc<SealedBlocks>> {

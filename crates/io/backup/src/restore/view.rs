@@ -16,7 +16,10 @@ use rustix::process::{getegid, geteuid};
 use super::contents::{download_xattrs, open_inode};
 use super::plan::{attributes, resolve, top};
 use super::tree::{self, DISPLACED, Listing, Taken};
-use super::{Directories, RestorePlan, directory_attributes, half_restored, no_backup_of_volume};
+use super::{
+    Directories, RestorePlan, directory_attributes, half_restored, no_backup_of_volume,
+    unless_unreachable,
+};
 use crate::index::{Attributes, Index, Key, Value};
 use crate::manifest::Summary;
 use crate::{Error, Result, parallel};
@@ -139,6 +142,11 @@ impl<'a> View<'a> {
     ) -> Result<Vec<(OsString, Result<Node>)>> {
         let mut entries = Vec::from_iter(self.entries(sources, dir)?);
         entries.sort_by_key(|(_, saved)| saved.as_ref().map(|it| it.inode));
+        if let Some(own) = &dir.saved {
+            let inodes = entries.iter().filter_map(|(_, saved)| Some(saved.as_ref()?.inode));
+            // Damage costs only the names whose own lookups meet it.
+            unless_unreachable(sources.index(self.backup_of(own))?.preload(inodes.collect()))?;
+        }
         let portions = parallel::map(entries.chunks(PORTION), |entries| {
             let found = |(name, saved): &(OsString, Option<Saved>)| {
                 Some((
@@ -240,6 +248,8 @@ impl<'a> View<'a> {
                 let index = sources.index(self.backup_of(own))?;
                 kept = if is_top {
                     resolve(&index, &[])?.and_then(|it| it.1)
+                } else if let known @ Some(_) = index.preloaded(own.inode) {
+                    known
                 } else {
                     Some(open_inode(&index, own.inode)?.0)
                 };
