@@ -65,25 +65,48 @@ impl<'a> Base<'a> {
             base.upkeep.last_thorough = Some(summary.last_thorough());
             base.upkeep.last_repair = repairs.then_some(id).or(summary.addenda.upkeep.last_repair);
         }
-        if base.kept_runs > 0
-            && summary.origin.is_like(backup.origin)
-            && !changes::is_whole_scan_due(parent, &base.sound, id)
-            && let Some(mut chosen) =
-                changes::since(backup.snapshot, summary.position, &parent.seen)?
-        {
-            for inode in base.index.inodes_above(base.kept_runs) {
-                if chosen.insert(inode?) && chosen.len() > changes::INODES_MAX {
-                    break;
-                }
-            }
-            if chosen.len() <= changes::INODES_MAX {
+        match base.changed_inodes(backup, id, parent)? {
+            Ok(chosen) => {
                 let Seen { last_whole_scan, last_change, .. } = parent.seen;
                 base.seen = Seen { last_whole_scan, last_change, ..Seen::default() };
                 base.upkeep.marked = summary.addenda.upkeep.marked.as_ref().map(|it| it - &chosen);
                 (base.unvisited, base.chosen) = (Unvisited::all_of(parent), Some(chosen));
             }
+            Err(reason) => tracing::info!(
+                path = backup.origin.path,
+                "the backup visits every file, because {reason}"
+            ),
         }
         Ok(base)
+    }
+
+    /// The inodes to visit, or the reason to visit all.
+    fn changed_inodes<V: View>(
+        &self,
+        backup: &Backup<'_, V>,
+        id: BackupId,
+        parent: &Manifest,
+    ) -> Result<std::result::Result<BTreeSet<InodeId>, &'static str>> {
+        if self.kept_runs == 0 || !parent.summary.origin.is_like(backup.origin) {
+            return Ok(Err("it writes a new index"));
+        } else if changes::is_whole_scan_due(parent, &self.sound, id) {
+            return Ok(Err("a day has passed, or the last backup has damage or many dead bytes"));
+        }
+        let Some(mut chosen) =
+            changes::since(backup.snapshot, parent.summary.position, &parent.seen)?
+        else {
+            return Ok(Err("the change log does not show what has changed since the last backup"));
+        };
+        for inode in self.index.inodes_above(self.kept_runs) {
+            if chosen.insert(inode?) && chosen.len() > changes::INODES_MAX {
+                break;
+            }
+        }
+        Ok(if chosen.len() <= changes::INODES_MAX {
+            Ok(chosen)
+        } else {
+            Err("too many have changed")
+        })
     }
 }
 
