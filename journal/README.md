@@ -154,6 +154,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [A backup visits what changed](logged-backups.md)
 - [Quick backups, and the check as a job of its own](quick-backups.md)
 - [Browsing, rolling back and holding](browsing-backups.md)
+- [Backups at size, and at a distance](backups-at-size.md)
 - [A standby region](standby.md)
 - [Splicing a damaged index](splicing.md)
 - [Erasing a user](erasure.md)

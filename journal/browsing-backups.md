@@ -47,7 +47,7 @@ Two attacks cut off, killed and reloaded nodes in the middle, and found no wrong
 | syncs in groups | 1,314, 1,057, 1,077 |
 | and early renames | 1,683, 1,367, 1,534 |
 
-**These runs do not show the target of 7,000.** Three nodes, the relay and the restore shared three busy cores, so they measure processors more than commits.
+**These runs do not show the target of 7,000.** Three nodes, the relay and the restore shared three busy cores, so they measure processors more than commits. [Later runs](backups-at-size.md#restores) had idle ones.
 
 ## `undelete`
 
