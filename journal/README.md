@@ -637,6 +637,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [MF2. One stopped Dovecot locked its users out on every server](bugs/mf2-routing-ignores-the-mail-service.md)
 - [MF3. Connections outlasted the dead server that they had been passed to](bugs/mf3-session-outlasts-its-server.md)
 - [MF4. In etcd, a cordon could not be lifted](bugs/mf4-cordon-for-good.md)
+- [MF9. A full queue of new connections looks like a dead server](bugs/mf9-full-queue-looks-dead.md)
 - [MA3. The manual's way to hand Postfix's mail to Dovecot bounced all of it](bugs/ma3-postfix-by-lmtp.md)
 - [EX1. Dovecot dropped a waiting `EXPUNGE` or `STORE`](bugs/ex1-expunge-is-dropped.md)
 - [NL1, NL5, NL6. The Cyrus example shared what must stay on one server](bugs/nl1-cyrus-shares-too-much.md)

@@ -8,7 +8,7 @@ A server without power resets no connection, and `on-move` runs only on the serv
 
 ## Fix
 
-The example's `watch.py` resets the mail connections with a server whose kernel has acknowledged nothing for 3 s. A login no longer tries that server again. [The design](../mail-failover.md) has the alternatives and the figures.
+The example's `watch.py` resets the mail connections with a server whose kernel has acknowledged nothing for 2 s. A login no longer tries that server again. [The design](../mail-failover.md) has the alternatives and the figures.
 
 ## Test
 
