@@ -6,4 +6,6 @@ A node started on a new disk with a revoked certificate, and got a new one by `k
 
 `twin::tenancy` kept the certificate of the daemon's start, and `keys reload` did not replace that one. It now does, and the node takes its tenure as it would after a restart.
 
+The first fix judged the reloaded certificate by the lists that the coordinator had heard. A review found that the map's watcher hears them first. So a reload of the revoked files in that moment would have let the server stop its replacement, as in XC1. That was read, and not reproduced. The tenancy now keeps the list that it last heard.
+
 Case YC1 and a test of `Tenancy` check that.

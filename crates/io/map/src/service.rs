@@ -341,15 +341,10 @@ impl Service {
         self.shared.lock().write_back = Some((stale, latest));
     }
 
-    /// The node has a new certificate. `revokes` is as in [`Tenancy::unless_revoked`](crate::Tenancy::unless_revoked),
-    /// and `list` is the latest list of revocations.
-    pub fn change_certificate(
-        &self,
-        revokes: impl FnMut(&[u8]) -> bool + Send + 'static,
-        list: &[u8],
-    ) {
+    /// The node has a new certificate. `revokes` is as in [`Tenancy::unless_revoked`](crate::Tenancy::unless_revoked).
+    pub fn change_certificate(&self, revokes: impl FnMut(&[u8]) -> bool + Send + 'static) {
         if let Some(tenancy) = &mut *crate::restore::lock(&self.shared.known.tenancy) {
-            tenancy.change_certificate(Box::new(revokes), list);
+            tenancy.change_certificate(Box::new(revokes));
         }
     }
 }

@@ -18,6 +18,8 @@ pub struct Tenancy {
     /// See [`Self::unless_revoked`].
     revokes: Revokes,
     is_revoked: bool,
+    /// The map's latest list of revocations, which the rest of the daemon may not have seen yet.
+    heard: Vec<u8>,
     /// It is chosen once, so that a repeated write cannot overtake a later server's.
     wanted: Option<Tenure>,
 }
@@ -26,7 +28,7 @@ impl Tenancy {
     /// `has_caught_up` says that some copy counts from the daemon's start.
     pub fn new(server: ServerId, has_caught_up: bool) -> Self {
         let (may_take_over, revokes) = (!has_caught_up, Box::new(|_: &[u8]| false));
-        Self { server, may_take_over, revokes, is_revoked: false, wanted: None }
+        Self { server, may_take_over, revokes, is_revoked: false, heard: Vec::new(), wanted: None }
     }
 
     /// A revoked server takes no node over, since it would only stop its replacement. `revokes` is given each
@@ -36,16 +38,17 @@ impl Tenancy {
         Self { revokes: Box::new(revokes), ..self }
     }
 
-    /// Judges by a new certificate, as a restart would. `list` is the latest list of revocations.
-    pub(crate) fn change_certificate(&mut self, revokes: Revokes, list: &[u8]) {
+    /// Judges by a new certificate, as a restart would.
+    pub(crate) fn change_certificate(&mut self, revokes: Revokes) {
         self.revokes = revokes;
-        self.note_revocations(list);
+        self.note_revocations(&self.heard.clone());
     }
 
     pub(crate) fn note_revocations(&mut self, list: &[u8]) {
         // The list is read again and again while the watch is down, and checking it is slow.
         if self.may_take_over {
             self.is_revoked = (self.revokes)(list);
+            self.heard = list.to_vec();
         }
     }
 
@@ -97,9 +100,9 @@ mod tests {
         let mut tenancy = Tenancy::new(OWN, false).unless_revoked(|list| list == b"own");
         tenancy.note_revocations(b"own");
         assert_eq!(tenancy.check(Some(OTHER)).unwrap(), None);
-        tenancy.change_certificate(Box::new(|list| list == b"own"), b"own");
+        tenancy.change_certificate(Box::new(|list| list == b"own"));
         assert_eq!(tenancy.check(Some(OTHER)).unwrap(), None);
-        tenancy.change_certificate(Box::new(|list| list == b"new"), b"own");
+        tenancy.change_certificate(Box::new(|list| list == b"new"));
         assert!(tenancy.check(Some(OTHER)).unwrap() > Some(OTHER));
     }
 

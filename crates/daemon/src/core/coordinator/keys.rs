@@ -125,7 +125,7 @@ impl Coordinator {
         for list in [&keys.tls.revocations().pem].into_iter().chain(&keys.in_map) {
             tls.offer_revocations(list);
         }
-        self.map.change_certificate(twin::revokes(Some(tls.clone())), &tls.revocations().pem);
+        self.map.change_certificate(twin::revokes(Some(tls.clone())));
         keys.tls = tls;
         self.apply_keys();
         Ok(())
