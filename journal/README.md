@@ -90,6 +90,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [One lock for each lazy file](lazy-file-locks.md)
 - [One configuration of the mount](one-configuration.md)
 - [Linux 6.12 as the floor](linux-6.12.md)
+- [File handles that last](file-handles.md)
 - [Refusing mappings](refusing-mappings.md)
 
 ## Sharing files

@@ -56,6 +56,18 @@ impl Covered {
     }
 }
 
+/// What tells this cluster's file handles from another's, whose inode numbers are the same. It must never change, since
+/// the kernel breaks the open files of an inode that gets another. So a cluster that release 0.5 could serve keeps 0.
+pub(crate) fn generation(config: &Config) -> u32 {
+    let name = emberfs_types::ClusterId::qualify(&config.cluster, config.cluster_id);
+    let is_new = config.first_version >= Some(emberfs_types::Version::V5);
+    if is_new {
+        (siphasher::sip::SipHasher13::new().hash(name.as_bytes()) as u32).max(1)
+    } else {
+        0
+    }
+}
+
 /// Mounts the node's file system, in place of any dead mount.
 pub(crate) fn mount(
     config: &Config,

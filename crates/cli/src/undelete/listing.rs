@@ -29,7 +29,7 @@ pub fn list(dir: &Path, is_wanted: impl Fn(&Path) -> bool) -> Result<Vec<(PathBu
     };
     let describe = |entry: fs::DirEntry| {
         let is_directory = entry.file_type()?.is_dir();
-        // A listing gives the directory that a volume covers, and not the volume's own.
+        // The library's listing gives the directory that a volume covers, and not the volume's own.
         let path = dir.join(entry.file_name());
         let id = if is_directory { id_of(&path)? } else { FileId::from_number(entry.ino()) };
         Ok((path, id, is_directory))

@@ -180,6 +180,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.namespace.placement(volume)
     }
 
+    /// The top directory of the volume that has this name in a directory of another.
+    pub fn junction(&self, dir: FileId, name: &Name) -> Option<FileId> {
+        self.namespace.target(dir, name).filter(|top| top.volume != dir.volume)
+    }
+
     /// How many volumes the cluster has, as far as this node has heard.
     pub fn volume_count(&self) -> usize {
         self.namespace.volume_count()

@@ -10,6 +10,7 @@ use zerocopy::FromBytes;
 
 use crate::abi::{self, opcode, set};
 use crate::encode::ReplyKind;
+use crate::exports::Dots;
 use crate::opening::Opening;
 
 /// The bytes that a listing's entry is expected to take. A wrong guess costs only time.
@@ -64,6 +65,9 @@ pub fn decode(
     let named = |op, reply_kind| Decoded::Single(op, None, reply_kind);
     let through = |fh, op, reply_kind| Decoded::Single(op, Some(Handle(fh)), reply_kind);
     Ok(match opcode {
+        opcode::LOOKUP if Dots::named(Arguments(args.0).string()?).is_some() => {
+            named(Op::GetAttr, ReplyKind::Entry)
+        }
         opcode::LOOKUP => named(Op::Lookup(args.name()?), ReplyKind::Entry),
         opcode::GETATTR => {
             let get: abi::GetAttrIn = args.take()?;

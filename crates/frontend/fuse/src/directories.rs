@@ -40,6 +40,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::abi::{self, opcode};
 use crate::decode::Arguments;
+use crate::exports::Dots;
 
 /// A file in the runtime directory, from which the next daemon learns what the kernel has cached.
 const TABLE: &str = "directories";
@@ -533,8 +534,10 @@ impl Directories {
     }
 }
 
+/// The kernel makes no dentry for `.` or `..`.
 pub fn dentry(parent: u64, args: &mut Arguments) -> Option<Dentry> {
-    Some(Dentry(parent, FxBuildHasher.hash_one(args.string().ok()?)))
+    let name = args.string().ok().filter(|name| Dots::named(name).is_none())?;
+    Some(Dentry(parent, FxBuildHasher.hash_one(name)))
 }
 
 /// The old and the new name in a request for a rename.

@@ -5,6 +5,7 @@ use emberfs_types::{Cookie, Entry, FileId, Handle, Inode, InodeId, Lock, LockMod
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::abi;
+use crate::exports::generation;
 use crate::page_cache::LOOKUP_DIRECTORY_ID;
 
 /// The form that a successful reply takes, with what it needs of the request.
@@ -46,8 +47,14 @@ impl ReplyKind {
     }
 }
 
-/// The body of a reply. Data is sent from where it lies; anything else is laid out in `out`.
-pub fn encode<'a>(reply_kind: ReplyKind, reply: &'a Reply, out: &'a mut Vec<u8>) -> &'a [u8] {
+/// The body of a reply. Data is sent from where it lies; anything else is laid out in `out`. A listing
+/// gives the numbers of `junctions` in place of those of the directories that they cover.
+pub fn encode<'a>(
+    reply_kind: ReplyKind,
+    reply: &'a Reply,
+    junctions: &[(InodeId, FileId)],
+    out: &'a mut Vec<u8>,
+) -> &'a [u8] {
     out.clear();
     match (reply_kind, reply) {
         (ReplyKind::Empty, _) => {}
@@ -58,7 +65,8 @@ pub fn encode<'a>(reply_kind: ReplyKind, reply: &'a Reply, out: &'a mut Vec<u8>)
         (ReplyKind::Offset, Reply::Offset(offset)) => put(out, offset),
         (ReplyKind::Entry, Reply::Found(file, inode)) => put(out, &entry(*file, inode)),
         (ReplyKind::Substitute(node), Reply::Found(file, inode)) => {
-            put(out, &abi::EntryOut { node, ..entry(*file, inode) });
+            let generation = generation(node, *file).into();
+            put(out, &abi::EntryOut { node, generation, ..entry(*file, inode) });
         }
         (ReplyKind::Attributes, Reply::Found(file, inode)) => {
             put(out, &abi::AttrOut { attr: attributes(*file, inode), ..Default::default() });
@@ -73,7 +81,7 @@ pub fn encode<'a>(reply_kind: ReplyKind, reply: &'a Reply, out: &'a mut Vec<u8>)
         }
         (ReplyKind::Written(size), _) => put(out, &abi::WriteOut { size, padding: 0 }),
         (ReplyKind::Listing { dir, after, room }, Reply::Listing { parent, entries }) => {
-            listing(dir, *parent, entries, after, room as usize, out);
+            listing(dir, *parent, entries, junctions, after, room as usize, out);
         }
         (ReplyKind::Conflict, Reply::Conflict(lock)) => put(out, &conflict(*lock)),
         _ => panic!("the engine gave {reply:?} where the kernel expects {reply_kind:?}"),
@@ -112,6 +120,7 @@ fn entry(file: FileId, inode: &Inode) -> abi::EntryOut {
     let attr_valid = if file.volume == VolumeId::RESERVED { u32::MAX.into() } else { 0 };
     abi::EntryOut {
         node: file.number(),
+        generation: generation(file.number(), file).into(),
         entry_valid: if file == LOOKUP_DIRECTORY_ID { attr_valid } else { 0 },
         attr_valid,
         attr: attributes(file, inode),
@@ -129,6 +138,7 @@ fn listing(
     dir: FileId,
     parent: InodeId,
     entries: &[(Name, Entry)],
+    junctions: &[(InodeId, FileId)],
     after: Cookie,
     room: usize,
     out: &mut Vec<u8>,
@@ -138,8 +148,9 @@ fn listing(
         if end > room {
             break;
         }
+        let top = junctions.iter().find(|it| it.0 == entry.inode).map(|it| it.1);
         let dirent = abi::Dirent {
-            ino: FileId { inode: entry.inode, ..dir }.number(),
+            ino: top.unwrap_or(FileId { inode: entry.inode, ..dir }).number(),
             offset: cookie.0,
             name_len: name.len() as u32,
             kind: entry.kind.mode_bits() >> 12,

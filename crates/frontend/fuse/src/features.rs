@@ -19,6 +19,8 @@ pub struct Features {
     pub allows_id_maps: bool,
     /// The id of the backing file by which the kernel itself refuses `mmap`.
     pub backing: Option<u32>,
+    /// The generation of its inodes, which tells its file handles from another cluster's.
+    pub generation: u32,
 }
 
 impl Features {
@@ -32,12 +34,14 @@ impl Features {
 
     fn parse(text: &str) -> Self {
         let has = |word| text.split(' ').any(|it| it == word);
+        let number = |key| text.split(' ').find_map(|it| it.strip_prefix(key)?.parse().ok());
         Self {
             passes_sync: has("sync"),
             splices_directly: has("direct-splice"),
             refuses_mappings: has("no-mappings"),
             allows_id_maps: has("id-maps"),
-            backing: text.split(' ').find_map(|it| it.strip_prefix("backing=")?.parse().ok()),
+            backing: number("backing="),
+            generation: number("generation=").unwrap_or(0),
         }
     }
 }
@@ -50,6 +54,7 @@ impl fmt::Display for Features {
             self.refuses_mappings.then(|| "no-mappings".into()),
             self.allows_id_maps.then(|| "id-maps".into()),
             self.backing.map(|id| format!("backing={id}")),
+            (self.generation != 0).then(|| format!("generation={}", self.generation)),
         ];
         f.write_str(&words.into_iter().flatten().collect::<Vec<_>>().join(" "))
     }
@@ -61,8 +66,14 @@ fn every_set_of_features_is_read_back_even_beside_a_later_releases_word() {
         let [passes_sync, splices_directly, refuses_mappings, has_backing, allows_id_maps] =
             [1, 2, 4, 8, 16].map(|bit| bits & bit != 0);
         let backing = has_backing.then_some(bits);
-        let features =
-            Features { passes_sync, splices_directly, refuses_mappings, allows_id_maps, backing };
+        let features = Features {
+            passes_sync,
+            splices_directly,
+            refuses_mappings,
+            allows_id_maps,
+            backing,
+            generation: bits % 3,
+        };
         assert_eq!(Features::parse(&format!("{features} later=1")), features);
     }
     let all = "sync direct-splice no-mappings backing=1";

@@ -23,6 +23,7 @@ use crate::{Features, Gate, backing, setup};
 
 const FEATURES: u64 = feature::POSIX_LOCKS
     | feature::FLOCK_LOCKS
+    | feature::EXPORT_SUPPORT
     | feature::BIG_WRITES
     | feature::MAX_PAGES
     | feature::PARALLEL_DIROPS
@@ -134,7 +135,17 @@ fn attach(
     let splices_directly = setup::splices_directly(detached.as_fd(), &device)?;
     setup::serve(&device, || options.gate.watch(detached.as_fd()), drop)?;
     move_to(path, &detached, flags)?;
-    Ok((fd, Features { passes_sync, splices_directly, refuses_mappings, allows_id_maps, backing }))
+    Ok((
+        fd,
+        Features {
+            passes_sync,
+            splices_directly,
+            refuses_mappings,
+            allows_id_maps,
+            backing,
+            generation: 0,
+        },
+    ))
 }
 
 /// The kernel takes the source for the device's path, so that is a link in the directory that is the usual source.

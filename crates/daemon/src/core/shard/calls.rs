@@ -273,6 +273,7 @@ impl Shard {
     fn answer_mount(&mut self, id: CallId, answer: Answer) -> bool {
         self.tend_at = self.now;
         let mut session = self.common.mount.session();
+        session.note_junctions(id, &answer, |dir, name| self.engine.junction(dir, name));
         let further = session.answer(id, answer);
         self.replies.extend(session.take_replies().map(Reply::Mount));
         drop(session);
@@ -349,6 +350,14 @@ impl CallbackView for EngineCallbacks<'_> {
 
     fn lease_term(&self, volume: VolumeId) -> emberfs_types::LeaseTerm {
         self.0.lease_term(volume)
+    }
+
+    fn has_volume(&self, volume: VolumeId) -> bool {
+        self.0.placement(volume).is_some_and(|it| !it.is_removed())
+    }
+
+    fn above(&self, volume: VolumeId) -> Option<FileId> {
+        Some(self.0.placement(volume).filter(|it| !it.is_removed())?.junction?.0)
     }
 }
 

@@ -32,6 +32,7 @@ use crate::decode::Arguments;
 use crate::device::Device;
 use crate::directories::{Dentry, dentry, renamed};
 use crate::encode::{ReplyKind, encode};
+use crate::exports::Dots;
 use crate::page_cache::POISONED_SIZE;
 use finder::Suspects;
 
@@ -102,7 +103,7 @@ fn phantom(node: u64) -> Reply {
 
 fn reply(device: &Device, unique: u64, kind: ReplyKind, answer: &Answer) {
     let mut out = Vec::new();
-    let body = answer.as_ref().map(|reply| encode(kind, reply, &mut out));
+    let body = answer.as_ref().map(|reply| encode(kind, reply, &[], &mut out));
     device.reply(unique, body.map_err(|&errno| errno));
 }
 
@@ -154,6 +155,10 @@ impl Inotify {
             (opcode::RENAME | opcode::RENAME2, None) => {
                 self.note_rename(renamed(header, args));
                 return false;
+            }
+            // The notifier uses handles to reach only what the kernel has cached.
+            (_, Some(_)) if Dots::of(header, Arguments(args.0)).is_some() => {
+                (ReplyKind::Entry, Err(Errno::ESTALE))
             }
             (_, None)
             | (opcode::LOOKUP, Some(Finding::Truth | Finding::TruthInRemoved | Finding::Removed)) =>

@@ -93,6 +93,7 @@ impl Session {
     /// Takes the answer to an abandoned call. Returns a further call if that has opened a file.
     pub(super) fn finish_abandoned(&mut self, id: CallId, answer: &Answer) -> Option<Call> {
         let (written, holder) = self.inode_queues.finish(id, now());
+        self.exports.finish(id);
         let Unanswered { tracked, awaits } = self.take(id);
         if tracked.change == Change::Made {
             self.unreported.push(tracked.file.volume);

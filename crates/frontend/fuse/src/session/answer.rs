@@ -37,15 +37,29 @@ impl Session {
     pub fn check_call(
         &mut self,
         id: CallId,
-        call: Call,
+        mut call: Call,
         callbacks: &impl CallbackView,
     ) -> Option<Call> {
         if self.inode_queues.is_abandoned(id) {
             return self.finish_abandoned(id, &Err(Errno::EIO));
         }
+        if let Err(errno) = self.exports.consult_map(id, &mut call, callbacks) {
+            return self.reply(id, Err(errno));
+        }
         let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
         let next = self.page_cache.check_call(&mut request.tracked, call, callbacks);
         self.proceed(id, next)
+    }
+
+    /// Must see an answer before [`Self::answer`] does. `junction` gives the top directory of the volume that has a name.
+    pub fn note_junctions(
+        &mut self,
+        id: CallId,
+        answer: &Answer,
+        junction: impl Fn(FileId, &Name) -> Option<FileId>,
+    ) {
+        self.exports
+            .note_listing(id, answer, |name| junction(self.unanswered[&id].tracked.file, name));
     }
 
     /// Answers a call. If the request needs a further call, returns that call instead. It has the
@@ -58,6 +72,9 @@ impl Session {
         }
         if self.inode_queues.is_abandoned(id) {
             return self.finish_abandoned(id, &answer);
+        }
+        if let Some(call) = self.exports.follow(id, &mut answer) {
+            return Some(call);
         }
         let Tracked { unique, tid, .. } = request.tracked;
         if let Some(call) = self.lookups.confirm(unique, tid, &mut answer) {
@@ -113,6 +130,7 @@ impl Session {
     }
 
     pub(super) fn reply(&mut self, id: CallId, mut answer: Answer) -> Option<Call> {
+        let junctions = self.exports.finish(id);
         let Unanswered { tracked, awaits } = self.take(id);
         let Tracked { unique, tid, .. } = tracked;
         self.lookups.check_answer(unique, tid, &mut answer);
@@ -173,7 +191,8 @@ impl Session {
         if answer == Err(Errno::EIO) && tracked.change == Change::Made {
             self.unreported.push(tracked.file.volume);
         }
-        let body = answer.as_ref().map(|reply| encode(reply_kind, reply, &mut self.reply));
+        let body =
+            answer.as_ref().map(|reply| encode(reply_kind, reply, &junctions, &mut self.reply));
         let body = body.map_err(|&errno| errno);
         if body.map_or(0, <[u8]>::len) <= PENDING_MAX {
             let mut reply = self.device.wrap(unique, body);

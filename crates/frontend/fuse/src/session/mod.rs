@@ -24,6 +24,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::device::{Device, PendingReply};
 use crate::directories::Directories;
 use crate::encode::ReplyKind;
+use crate::exports::Exports;
 use crate::inode_queues::InodeQueues;
 use crate::inotify::Inotify;
 use crate::link_counts::LinkCounts;
@@ -66,6 +67,7 @@ pub struct Session {
     write_budget: WriteBudget,
     directories: Directories,
     lookups: Lookups,
+    exports: Exports,
     inotify: Inotify,
     link_counts: LinkCounts,
     inode_queues: InodeQueues<Holder>,
@@ -119,6 +121,7 @@ impl Session {
             page_cache: PageCache::new(device.as_fd().as_raw_fd(), features),
             directories: Directories::default(),
             lookups: Lookups::default(),
+            exports: Exports::default(),
             inotify: Inotify::default(),
             link_counts: LinkCounts::default(),
             inode_queues: InodeQueues::default(),

@@ -11,6 +11,7 @@ use super::{Awaits, Request, Session, Unanswered, call_id, step};
 use crate::abi::{self, opcode};
 use crate::decode::{Arguments, Decoded, decode};
 use crate::device::{Device, DeviceError, PendingReply};
+use crate::exports::{Dots, is_lasting};
 use crate::page_cache::{Change, PageCache, Tracked, gate, ready_events};
 use crate::{capabilities, identity, inotify};
 
@@ -51,6 +52,10 @@ impl Session {
             let events = Arguments(args.0).take().map_or(0, |poll: abi::PollIn| poll.events);
             let ready = abi::PollOut { events: ready_events(events), padding: 0 };
             self.device.reply(header.unique, Ok(ready.as_bytes()));
+            return None;
+        }
+        let dots = Dots::of(&header, Arguments(args.0));
+        if dots.is_some() && self.refuse_handle(&header, processes) {
             return None;
         }
         let file = FileId::from_number(header.node);
@@ -131,6 +136,7 @@ impl Session {
         if let Request::Call(_, call) = &request {
             self.note_call(&header, call);
             self.inotify.note_call(&header, call);
+            self.exports.begin(id, dots, call);
         }
         if let Request::Call(_, call) = &request
             && is_new
@@ -141,6 +147,18 @@ impl Session {
             return None;
         }
         Some(request)
+    }
+
+    /// Refuses to find the file of a handle if its node id does not last. The invalidator wants only what is cached.
+    fn refuse_handle(&self, header: &abi::InHeader, processes: &mut Processes) -> bool {
+        let is_refused = !is_lasting(header.node)
+            || processes
+                .identify(header.pid)
+                .is_ok_and(|it| self.page_cache.is_invalidator(it.pid));
+        if is_refused {
+            self.device.reply(header.unique, Err(Errno::ESTALE));
+        }
+        is_refused
     }
 
     fn note_call(&mut self, &abi::InHeader { unique, pid: tid, .. }: &abi::InHeader, call: &Call) {

@@ -215,14 +215,14 @@ fn drop_from_parent(node: u64, path: &CStr) -> Result<()> {
     } else {
         let parent = sys::parent_node(file.as_fd()).or_else(|_| parent_by_event(&file));
         find(Finding::TruthInRemoved)?;
-        parent.and_then(sys::open_node).map_err(|it| errno(&it))?
+        parent.and_then(sys::open_handle).map_err(|it| errno(&it))?
     };
     look_up(parent, path.to_bytes().rsplit(|&it| it == b'/').next().unwrap_or_default()).map(drop)
 }
 
 /// Does the job of [`sys::parent_node`] before Linux 6.13. A fanotify event names the parent of the dentry
 /// that it came through. A watch on the file gets one more `IN_ATTRIB`.
-fn parent_by_event(file: &OwnedFd) -> std::io::Result<u64> {
+fn parent_by_event(file: &OwnedFd) -> std::io::Result<(u64, u32)> {
     let flags = libc::FAN_REPORT_DIR_FID | libc::FAN_NONBLOCK | libc::FAN_CLOEXEC;
     let group = sys::fanotify_init(flags, 0)?;
     let link = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
@@ -235,10 +235,10 @@ fn parent_by_event(file: &OwnedFd) -> std::io::Result<u64> {
         link.as_ref(),
     )?;
     touch_itself(file, 0)?;
-    // The event has 6 words, the record's header 3 and the handle's 2. The node's id follows, in two halves.
+    // The event has 6 words, the record's header 3 and the handle's 2. The node's id follows, in two halves, and its generation.
     let mut event = [0_u32; 64];
     rustix::io::read(&group, event.as_mut_bytes())?;
-    Ok(u64::from(event[11]) << 32 | u64::from(event[12]))
+    Ok((u64::from(event[11]) << 32 | u64::from(event[12]), event[13]))
 }
 
 /// Frees the unused dentries in a removed directory, which keep its own. One stays if its file was open when the

@@ -86,6 +86,14 @@ pub trait CallbackView {
     fn is_unaffected(&self, file: FileId, lapse: Instant) -> bool;
     /// How far ahead a renewal puts that time.
     fn lease_term(&self, volume: VolumeId) -> LeaseTerm;
+    /// Whether the map has a volume, and not as removed.
+    fn has_volume(&self, _volume: VolumeId) -> bool {
+        true
+    }
+    /// The directory in which a volume has its name.
+    fn above(&self, _volume: VolumeId) -> Option<FileId> {
+        None
+    }
 }
 
 impl Tracker {
