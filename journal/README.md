@@ -161,6 +161,8 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Erasing a user](erasure.md)
 - [Settings, `du`, and the speed of a restore](operators-day.md)
 - [Experiments at scale, before release 0.3](scale-experiments.md), and [the figures up to release 0.4](scale-figures.md)
+- [Nodes that hold no copies](client-nodes.md)
+- [Experiments at scale, before release 0.3](scale-experiments.md)
 
 ## How we know
 

@@ -40,6 +40,8 @@ struct Node {
     id: NodeId,
     address: String,
     state: MemberState,
+    /// Whether it is only a mount, whose absence is no problem.
+    client: bool,
     up: bool,
     /// Why the node counts as down.
     error: Option<String>,
@@ -108,7 +110,8 @@ impl Report {
         add_cut_links(cluster, members, &mut volumes)?;
         volumes.sort_by_key(|volume| Reverse(volume.health));
 
-        let has_bad_node = nodes.iter().any(|node| !node.up || !node.problems.is_empty());
+        let has_bad_node =
+            nodes.iter().any(|node| !(node.up || node.client) || !node.problems.is_empty());
         let mut problems = survey.answers().flat_map(|(_, summary)| &summary.problems);
         let of_nodes = if problems.any(|problem| problem.hides_files) {
             Health::Unavailable
@@ -136,7 +139,8 @@ impl Report {
             Health::Degraded => "DEGRADED: all mail can be read, but see below.",
             Health::Unavailable => "UNAVAILABLE: some mail cannot be reached now.",
         };
-        let nodes = |test: fn(&Node) -> bool| self.nodes.iter().filter(|it| test(it)).count();
+        let (clients, servers): (Vec<_>, Vec<_>) = self.nodes.iter().partition(|it| it.client);
+        let nodes = |test: fn(&Node) -> bool| servers.iter().filter(|it| test(it)).count();
         let volumes = |health| self.volumes.iter().filter(|it| it.health == health).count();
         let mut text = format!(
             "{verdict}\n\ncluster  {}\nnodes    {} up, {} down, {} with a full disk\n\
@@ -149,6 +153,10 @@ impl Report {
             volumes(Health::Degraded),
             volumes(Health::Unavailable),
         );
+        if !clients.is_empty() {
+            let up = clients.iter().filter(|it| it.up).count();
+            let _ = writeln!(text, "clients  {up} up, {} down", clients.len() - up);
+        }
         if let Some(rebuilds) = crate::show::rebuilds(self.rebuilds) {
             let _ = writeln!(text, "rebuild  {rebuilds}");
         }
@@ -170,7 +178,7 @@ impl Report {
         for ((version, protocol), nodes) in versions {
             let _ = writeln!(text, "version  {version}, {protocol}: {}", named("node", &nodes));
         }
-        let down = self.nodes.iter().filter_map(|node| {
+        let down = servers.iter().filter_map(|node| {
             let advice = "Bring it back, or see \"A dead server\" in the runbook";
             Some((format!("DOWN ({}). {advice}.", node.error.as_ref()?), node.id.to_string()))
         });
@@ -296,7 +304,7 @@ fn named(noun: &str, names: &[String]) -> String {
 
 impl Node {
     fn new(
-        Member { node, address, state, .. }: Member,
+        Member { node, address, state, is_client, .. }: Member,
         survey: &Survey,
         in_use: Option<Version>,
         own_and_usual: Option<(&Protections, &Protections)>,
@@ -311,6 +319,7 @@ impl Node {
             id: node,
             address,
             state,
+            client: is_client,
             up: answer.is_ok(),
             error: answer.err().cloned(),
             version: answer.ok().map(|summary| summary.version.clone()),

@@ -17,6 +17,7 @@ pub fn cordon(mount: &Path, node: NodeId, is_dry_run: bool) -> Result<()> {
     let cluster = Cluster::behind(mount)?;
     let members = cluster.members()?;
     let member = find(&members, node)?;
+    ensure!(!member.is_client, "node {node} is a client, which leads no volume");
     let survey = Survey::take(&cluster.config, &members)?;
     ensure!(
         survey.answers().any(|(_, it)| it.protocol.in_use >= Version::V5),

@@ -172,6 +172,7 @@ fn list(cluster: &Cluster, json: bool) -> Result<()> {
         let Member { node, address, rack, site, state, is_given_up, .. } = member;
         let (site, rack) = (column(site.as_deref().unwrap_or("-")), rack.as_deref().unwrap_or("-"));
         let state = match state {
+            MemberState::Draining if member.is_client => "client".into(),
             MemberState::Active if member.is_cordoned => "cordoned".into(),
             _ => format!("{state:?}").to_lowercase(),
         };
@@ -197,6 +198,10 @@ impl Subject {
         let member = members.iter().find(|member| member.node == node);
         let member =
             member.with_context(|| format!("there is no node {node}: see `emberfs node list`"))?;
+        ensure!(
+            !member.is_client || state == MemberState::Forgotten,
+            "node {node} was enrolled as a client, and never holds copies. To use its server otherwise, enroll it under a new number"
+        );
         ensure!(
             (member.state, state) != (MemberState::Forgotten, MemberState::Draining),
             "node {node} has been forgotten; `drain --undo` takes it back"

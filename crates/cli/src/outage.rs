@@ -293,9 +293,11 @@ impl GiveUp {
                 bail!("node {node} is alive: node {observer} hears it. {ADVICE}");
             }
         }
-        let silent: Vec<_> = survey.silent().filter(|node| !lost.contains(node)).collect();
+        let is_server = |node: &NodeId| members.iter().any(|it| it.node == *node && !it.is_client);
+        let silent: Vec<_> =
+            survey.silent().filter(|node| is_server(node) && !lost.contains(node)).collect();
         ensure!(
-            silent.len() < survey.answers().count(),
+            silent.len() < survey.answers().filter(|it| is_server(&it.0)).count(),
             "{} may be alive, and this server cut off, since these nodes do not answer it either: {}. \
              Repair the network, or start more of them",
             self.scope.name(),

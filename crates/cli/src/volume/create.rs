@@ -285,10 +285,11 @@ impl Create {
         if let Some(node) = self.primary.filter(|&it| fleet.is_cordoned(it)) {
             bail!("node {node} is cordoned; run `emberfs node uncordon {node}` first");
         }
-        let spreads =
-            self.spread || (self.replicas.is_empty() && fleet.is_cordoned(cluster.config.node));
+        let me = cluster.config.node;
+        let spreads = self.spread
+            || (self.replicas.is_empty() && (fleet.is_cordoned(me) || fleet.is_client(me)));
         let primary = self.primary.or_else(|| idlest().filter(|_| spreads));
-        let primary = primary.unwrap_or(cluster.config.node);
+        let primary = primary.unwrap_or(me);
         let copies = if self.replicas.is_empty() {
             fleet.place(known.next, primary, |node| count(&known.held, node)).unwrap_or_default()
         } else {

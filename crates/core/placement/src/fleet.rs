@@ -42,13 +42,15 @@ struct Location {
     state: MemberState,
     is_given_up: bool,
     is_cordoned: bool,
+    is_client: bool,
 }
 
 impl Fleet {
     /// Divides the members into groups. They must come in order of node. Sites count once there are
-    /// three, and every node that has not been forgotten has one.
+    /// three, and every node that has not been forgotten has one. Clients count for neither.
     pub fn new<'a>(members: impl IntoIterator<Item = &'a Member>) -> Self {
-        let members: Vec<_> = members.into_iter().collect();
+        let (clients, members): (Vec<&Member>, Vec<_>) =
+            members.into_iter().partition(|it| it.is_client);
         let named: BTreeSet<_> = members.iter().filter_map(|it| it.site.as_ref()).collect();
         let has_sites = named.len() >= COPIES
             && members.iter().all(|it| it.site.is_some() || it.state == MemberState::Forgotten);
@@ -76,9 +78,18 @@ impl Fleet {
                 let active = fleet.sites.entry(site).or_default();
                 active.extend((state == MemberState::Active).then_some(node));
             }
-            fleet
-                .locations
-                .insert(node, Location { site, rack, group, state, is_given_up, is_cordoned });
+            fleet.locations.insert(
+                node,
+                Location { site, rack, group, state, is_given_up, is_cordoned, is_client: false },
+            );
+        }
+        // A client turns to some group with its questions, but no group has it as a member, or waits for it.
+        for &Member { node, state, is_given_up, is_cordoned, .. } in clients {
+            let (site, rack, group) = (None, node, node.0 as usize % fleet.groups.len().max(1));
+            fleet.locations.insert(
+                node,
+                Location { site, rack, group, state, is_given_up, is_cordoned, is_client: true },
+            );
         }
         fleet
     }
@@ -86,6 +97,11 @@ impl Fleet {
     /// Whether copies are placed by site.
     pub fn has_sites(&self) -> bool {
         !self.sites.is_empty()
+    }
+
+    /// Whether a node is only a mount, which never holds a copy.
+    pub fn is_client(&self, node: NodeId) -> bool {
+        self.locations.get(&node).is_some_and(|location| location.is_client)
     }
 
     /// Whether recovery need not wait for a node (R13).
@@ -130,9 +146,9 @@ impl Fleet {
         self.locations.get(&node).map(|location| location.group)
     }
 
-    /// The nodes of a node's group, itself among them.
+    /// The nodes of a node's group, itself among them unless it is a client.
     pub fn group_of(&self, node: NodeId) -> &[NodeId] {
-        self.group(node).map_or(&[], |group| &self.groups[group])
+        self.group(node).and_then(|group| self.groups.get(group)).map_or(&[], Vec::as_slice)
     }
 
     fn site(&self, node: NodeId) -> Option<NodeId> {

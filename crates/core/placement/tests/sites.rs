@@ -232,6 +232,25 @@ fn sites_count_only_once_there_are_three_and_every_node_has_one() {
     assert_eq!(groups(&members(1200))[..500], groups(&members(500)));
 }
 
+#[test]
+fn clients_change_no_placement_and_fill_no_group() {
+    let (clients, servers): (Vec<_>, Vec<_>) =
+        members(300).into_iter().partition(|it| it.node.0 % 5 < 2);
+    let clients: Vec<_> =
+        clients.into_iter().map(|it| Member::client(it.node, it.address)).collect();
+    let mut all = [&clients[..], &servers].concat();
+    all.sort_by_key(|it| it.node);
+    let (with, without) = (Fleet::new(&all), Fleet::new(&servers));
+
+    assert!(with.has_sites() && with.active().eq(without.active()));
+    for &Member { node, .. } in &servers {
+        let place = |fleet: &Fleet| fleet.place(VolumeId(node.0), node, |_| 0);
+        assert_eq!((with.group_of(node), place(&with)), (without.group_of(node), place(&without)));
+    }
+    assert!(clients.iter().all(|it| with.is_client(it.node) && !with.group_of(it.node).is_empty()));
+    assert!(Fleet::new(&clients).group_of(clients[0].node).is_empty());
+}
+
 fn without_sites(nodes: u32) -> World {
     let plain = members(nodes).into_iter().map(|it| Member { site: None, rack: None, ..it });
     World::new(&plain.collect::<Vec<_>>())
