@@ -46,12 +46,19 @@ Random histories, on S3 and with kills, found nothing in the difference itself. 
 - The kernel gives `ESTALE` for the rename of a directory that it knows by an old name, since it cannot move the dentry while it holds the rename lock. A `stat` first mends that.
 - One user's 2,100 nested directories stopped a whole volume.
 
+The nodes finish a volume's creation by themselves if its maker dies, and know nothing of standbys. So the outer follower adopts any volume inside its own that has never followed.
+
 Followers first ran at the lowest priority, like backups. Beside a compiler they took over 20 s for a few files, so a promotion could have too.
 
 ## Figures
 
 The quick build, with two clusters of three nodes, SeaweedFS and the load all on three cores and on tmpfs, on a machine with a load average of 100.
-Forty processes appended to 10,000 mailboxes in two volumes for a minute. The lag was read once a second. It was 7 to 19 s, of which the interval is 10. Then the first cluster was killed, and `promote` and an fsync took 1.9 s.
+Forty processes appended to 10,000 mailboxes in two volumes for a minute. The lag was read once a second. It was 7 to 19 s, of which the interval is 10. Then the first cluster was killed, and `promote` and an fsync took 1.9 s. Dovecot's start is not in that, and a server's 32 volumes were not run.
+
+In a volume of 20,000 small files and one of 30 MB, the first backup took 55 MB from the store. Eleven appends and the rename of a directory then took 2.0 MB, and under a second, four times out of four.
+Nearly all of that is probably the index, of which a table is read whole once 16 of its blocks are wanted.
+
+Two runs of 70 s, with 30 faults aimed at the steps of either cluster and at the store, compared a `whole` volume with its restore 32 times, and found no difference. `promote` was killed four times in each, and then took 9 and 13 s.
 
 ## What is left
 

@@ -165,6 +165,13 @@ impl Session<'_> {
         Ok(all)
     }
 
+    /// What a new volume inside this one begins with.
+    fn notes_for_inner(&mut self) -> Result<Notes> {
+        let Notes { repo, repo_id, order, .. } = self.update(|_| {})?.notes;
+        let order = order.map(|it| Order { is_done: false, ..it });
+        Ok(Notes { repo, repo_id, order, ..Notes::default() })
+    }
+
     fn remove(&mut self, path: &Path) -> Result<()> {
         let volumes = self.volumes_below(path)?;
         // The outer ones come first, so that their followers make no more.
@@ -223,8 +230,16 @@ impl follow::Cluster for Session<'_> {
             let path = Path::new(&found.path).strip_prefix(&self.placement.path);
             let is_direct = |path: &&Path| inner.last().is_none_or(|last| !path.starts_with(last));
             let Some(path) = path.ok().filter(is_direct) else { continue };
+            let notes = Entry::wait(self.cluster, found.volume).map_err(refused)?.notes;
+            if notes.id == 0 {
+                // The nodes have finished its creation, so anybody may have written to it.
+                let applied =
+                    Applied { has_own_files: true, keeps_files: true, ..Applied::default() };
+                let notes = Notes { applied, ..self.notes_for_inner().map_err(refused)? };
+                super::enlist(self.cluster, found.volume, &notes).map_err(refused)?;
+            }
             // Its removal may have been interrupted, and it may be wanted again.
-            if Entry::wait(self.cluster, found.volume).map_err(refused)?.notes.is_doomed {
+            if notes.is_doomed {
                 self.remove(path).map_err(refused)?;
             } else {
                 inner.insert(path.into());
@@ -250,14 +265,7 @@ impl follow::Cluster for Session<'_> {
         let top = self.cluster.path(&self.placement.path);
         let mut create =
             volume::Create::spread(volumes.iter().map(|it| top.join(it)).collect(), true);
-        let order = self
-            .update(|_| {})
-            .map_err(refused)?
-            .notes
-            .order
-            .map(|it| Order { is_done: false, ..it });
-        let Notes { repo, repo_id, .. } = self.notes.clone();
-        create.standby = Some(Notes { repo, repo_id, order, ..Notes::default() }.into());
+        create.standby = Some(self.notes_for_inner().map_err(refused)?.into());
         if volumes.is_empty() { Ok(()) } else { create.run().map_err(refused) }
     }
 

@@ -243,11 +243,13 @@ fn apply_what_is_left(cluster: &Cluster, order: Order) -> Result<()> {
             Err(_) if cluster.placement(it.volume)?.is_removed() => Ok(None),
             entry => entry.map(Some),
         })?;
+        // A follower may be about to make a new volume part of the standby.
+        let is_any_at_work = entries.iter().flatten().any(|it| it.is_on);
         for (Placement { volume, path, .. }, entry) in volumes.iter().zip(entries) {
             let Some(Entry { is_on, notes, private, .. }) = entry else { continue };
-            if !is_on || notes.order.is_some_and(|it| it.is_done) {
+            if !is_any_at_work || (is_on && notes.order.is_some_and(|it| it.is_done)) {
                 done.insert(*volume);
-            } else if notes.failures >= FAILURES_MAX {
+            } else if is_on && notes.failures >= FAILURES_MAX {
                 bail!(
                     "{path} cannot be brought up to date, so the promotion is NOT complete: {}. Run the command \
                      again, perhaps with --at and an earlier time, or with --as-is",

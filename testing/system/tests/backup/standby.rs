@@ -7,7 +7,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
 
+use emberfs_admin::{self as admin, Request, Response};
 use emberfs_harness::{Cluster, S3Server, Signal, deliver, send_signal, wait_for};
+use emberfs_types::{AdminOp, FileId, Reply, Standby, StandbyOp};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde_json::Value;
@@ -63,6 +65,18 @@ fn files(top: &Path) -> Tree {
         *line = line.split("SystemTime").next().unwrap().into();
     }
     tree
+}
+
+/// Leaves a volume as if its follower had died while making it, and the nodes had finished that.
+fn forget_standby(path: &Path) -> Option<()> {
+    let top = FileId::root_of(admin::locate(path).ok()?.volume);
+    let tell = |op| match admin::ask(path, &Request::VolumeAdmin(top, AdminOp::Standby(op))) {
+        Ok(Response::VolumeAdmin(answer)) => answer.ok(),
+        _ => None,
+    };
+    let Reply::Standby(old) = tell(StandbyOp::Report)? else { return None };
+    let new = Standby { is_on: false, notes: "{}".into(), private_notes: "{}".into(), ..*old };
+    tell(StandbyOp::Swap(new.into())).map(drop)
 }
 
 fn expect_read_only(cluster: &Cluster) {
@@ -152,6 +166,9 @@ fn a_standby_follows_all_changes_is_drilled_and_promoted_and_the_old_cluster_fol
         (&(1 << 30).into(), &3600.into())
     );
     assert!(!new.logs().contains("comparing every file"), "{}", new.logs());
+
+    wait_for("a swap", || forget_standby(&new.mount(1).join("mail/3"))).unwrap();
+    in_step(&old, &new);
 
     let mut erase = old.command();
     erase.args(["erase", "--yes", "--repo", &repo.url, "--key-file"]).arg(repo.path("key"));
