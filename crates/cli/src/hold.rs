@@ -64,7 +64,8 @@ pub fn run(Arguments { command, location, json }: Arguments) -> Result<()> {
     if let Some(is_held) = is_held {
         let cluster = mount.map(Cluster::behind).transpose()?;
         if let Some(cluster) = &cluster {
-            crate::standby::expect_none_around(cluster, &cluster.path(&paths[0]))?;
+            let volume = crate::standby::volume_around(cluster, &cluster.path(&paths[0]))?;
+            crate::standby::expect_none_known(cluster, volume)?;
         }
         let config =
             cluster.as_ref().map(|it| it.config.clone()).or_else(|| location.own_config(false));

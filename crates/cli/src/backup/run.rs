@@ -83,7 +83,11 @@ impl Options {
             waiting.push_back(Task { request, ..task });
         }
         if let (Ok(cluster), Some(task)) = (Cluster::for_reading(&self.paths[0]), waiting.front()) {
-            crate::standby::expect_none(&cluster, task.order.volume)?;
+            if self.ownership.take_over {
+                crate::standby::expect_none(&cluster, task.order.volume)?;
+            } else {
+                crate::standby::expect_none_known(&cluster, task.order.volume)?;
+            }
         }
         if self.ownership.take_over {
             self.take_over(location)?;

@@ -14,10 +14,13 @@ use anyhow::{Result, ensure};
 use clap::Subcommand;
 use emberfs_admin as admin;
 use emberfs_admin::standby::Notes;
-use emberfs_types::VolumeId;
+use emberfs_types::{Errno, Version, VolumeId};
 
 use crate::cluster::Cluster;
 use entry::Entry;
+
+const REFUSAL: &str = "this cluster is a standby, and so read-only. Make the change in the cluster that it \
+                       follows, or run `emberfs standby promote`";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -47,21 +50,43 @@ pub fn run(command: Command) -> Result<()> {
     }
 }
 
-/// Keeps a command from changing a standby. A volume that does not answer is left to the command.
-pub fn expect_none(cluster: &Cluster, volume: VolumeId) -> Result<()> {
+/// Whether a volume is part of a standby. If it does not answer, the root volume does, which is promoted last.
+fn is_on(cluster: &Cluster, volume: VolumeId) -> Result<bool> {
+    let error = match Entry::read(cluster, volume) {
+        Ok(entry) => return Ok(entry.is_on),
+        Err(error) => error,
+    };
+    let status = crate::status::ask(&cluster.config.mount);
+    if error.downcast_ref() == Some(&Errno::ENOSYS)
+        || status.is_ok_and(|it| it.protocol.in_use < Version::V5)
+    {
+        return Ok(false);
+    }
     ensure!(
-        !Entry::read(cluster, volume).is_ok_and(|it| it.is_on),
-        "this cluster is a standby, and so read-only. Make the change in the cluster that it follows, or \
-         run `emberfs standby promote`"
+        volume != VolumeId::ROOT,
+        "cannot tell whether this cluster is a standby, since the root volume does not answer ({error:#}). See \
+         `emberfs status`, and try again"
     );
+    is_on(cluster, VolumeId::ROOT)
+}
+
+/// Keeps a command from changing a standby, or a cluster that may be one.
+pub fn expect_none(cluster: &Cluster, volume: VolumeId) -> Result<()> {
+    ensure!(!is_on(cluster, volume)?, REFUSAL);
     Ok(())
 }
 
-/// The same, by the volume that holds a path's directory.
-pub fn expect_none_around(cluster: &Cluster, path: &Path) -> Result<()> {
+/// The same, for a command that must work in an outage, and that the nodes or the repository refuse a standby anyway.
+pub fn expect_none_known(cluster: &Cluster, volume: VolumeId) -> Result<()> {
+    ensure!(!Entry::read(cluster, volume).is_ok_and(|it| it.is_on), REFUSAL);
+    Ok(())
+}
+
+/// The volume that holds a path's directory, or the root volume if the node cannot tell.
+pub fn volume_around(cluster: &Cluster, path: &Path) -> Result<VolumeId> {
     let inside = cluster.inside(path)?;
     let above = Path::new(&inside).parent().unwrap_or(Path::new("/"));
-    admin::locate(&cluster.path(above)).map_or(Ok(()), |it| expect_none(cluster, it.volume))
+    Ok(admin::locate(&cluster.path(above)).map_or(VolumeId::ROOT, |it| it.volume))
 }
 
 /// Makes a new volume part of a standby, before it is started.

@@ -135,9 +135,6 @@ impl Create {
 
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.paths[0])?;
-        if self.standby.is_none() {
-            standby::expect_none_around(&cluster, &self.paths[0])?;
-        }
         let (fleet, mut known) = (self.candidates(&cluster)?, KnownVolumes::default());
         // A node checks in after it has put its volumes and removals back, so this precedes the listing.
         let may_lack_numbers = with_retries(|| cluster.map.may_lack_numbers())? && {
@@ -149,12 +146,17 @@ impl Create {
         for placement in &entries {
             known.count(placement);
         }
-        if !new_paths::check(&cluster, &self.paths, &known.paths, self.resume)?.is_empty() {
+        let has_new =
+            !new_paths::check(&cluster, &self.paths, &known.paths, self.resume)?.is_empty();
+        if has_new {
             cluster.expect_writable()?;
             self.copies(&cluster, &fleet, &known)?;
-            if may_lack_numbers {
-                known.skip_lost_numbers(&cluster)?;
-            }
+        }
+        if self.standby.is_none() {
+            standby::expect_none(&cluster, standby::volume_around(&cluster, &self.paths[0])?)?;
+        }
+        if has_new && may_lack_numbers {
+            known.skip_lost_numbers(&cluster)?;
         }
         let mut batch = Batch::new(self.quiet);
         let begun = self.paths.iter().enumerate().try_for_each(|(done, path)| {

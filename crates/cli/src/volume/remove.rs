@@ -68,9 +68,6 @@ impl Remove {
 
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.paths[0])?;
-        if self.doomed.is_none() {
-            standby::expect_none_around(&cluster, &self.paths[0])?;
-        }
         cluster.expect_writable()?;
         let (mut volumes, mut removed) = (BTreeMap::new(), BTreeMap::new());
         let stored = with_retries(|| cluster.map.list())?;
@@ -113,6 +110,10 @@ impl Remove {
             self.check(cluster, audience, inside, volume)?;
             Ok(format!("Would remove volume {volume} ({inside})."))
         })?;
+        // In an outage those checks say better what is wrong.
+        if self.doomed.is_none() {
+            standby::expect_none(cluster, standby::volume_around(cluster, &self.paths[0])?)?;
+        }
         if self.dry_run {
             return Ok(());
         }
