@@ -46,6 +46,12 @@ Random histories, on S3 and with kills, found nothing in the difference itself. 
 - The kernel gives `ESTALE` for the rename of a directory that it knows by an old name, since it cannot move the dentry while it holds the rename lock. A `stat` first mends that.
 - One user's 2,100 nested directories stopped a whole volume.
 
+`a_standby_keeps_its_mail_through_wrong_commands_a_failed_promotion_and_an_older_repository` meets the four losses in turn: the other repository, the pruned time, the late failure of `promote`, and the repository that goes back.
+A `promote` cannot be killed at a certain step, so the test has it fail there. `follow_without_a_volume` has the rule for removals.
+
+The commands' check first let a command through if the volume was silent for 5 s, since the command would then fail too. But the volume could come back in between, and `backup run --take-over` does not need it at all.
+Now the root volume is asked next, and if that is silent too, the command is refused. `hold` and a plain `backup run` still go on, since an outage is when they are wanted, and the repository's owner and the nodes refuse them.
+
 The nodes finish a volume's creation by themselves if its maker dies, and know nothing of standbys. So the outer follower adopts any volume inside its own that has never followed.
 
 Followers first ran at the lowest priority, like backups. Beside a compiler they took over 20 s for a few files, so a promotion could have too.

@@ -4,7 +4,7 @@ use std::env;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use emberfs_admin::{self as admin, Request, Response};
@@ -12,11 +12,12 @@ use emberfs_harness::{Cluster, S3Server, Signal, deliver, send_signal, wait_for}
 use emberfs_types::{AdminOp, FileId, Reply, Standby, StandbyOp};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde_json::Value;
 
 use crate::contents::change_at_random;
-use crate::tree::{Tree, assert_same, describe};
-use crate::{Arguments, Repo, builder, expect_failure, healthy, json_of, noise};
+use crate::tree::{Tree, assert_same, describe, paths};
+use crate::{Arguments, Repo, builder, expect_failure, healthy, json_of, noise, text};
 
 fn standby(cluster: &Cluster, verb: &str, node: u32) -> Command {
     let mut command = cluster.command();
@@ -198,6 +199,78 @@ fn a_standby_follows_all_changes_is_drilled_and_promoted_and_the_old_cluster_fol
     let unsaved = aside.keys().find(|it| it.ends_with("unsaved")).unwrap();
     assert_eq!(fs::read(top.join(unsaved)).unwrap(), b"unsaved");
     repo.fails(&[&"run", &new.mount(1)], "belongs to another cluster");
+}
+
+/// The files that a promotion has restored because they may have been moved.
+fn maybe_moved(top: &Path) -> Vec<Vec<u8>> {
+    let is_moved = |path: &PathBuf| path.to_str().unwrap().contains("EMBERFS-MAYBE-MOVED");
+    let files = paths(top).into_iter().filter(|it| is_moved(it) && it.is_file());
+    files.map(|it| fs::read(it).unwrap()).collect()
+}
+
+#[test]
+fn a_standby_keeps_its_mail_through_wrong_commands_a_failed_promotion_and_an_older_repository() {
+    let (old, new, repo) = (healthy(builder()), healthy(builder()), Repo::in_directory());
+    let top = old.mount(1);
+    let [one, two, three] = ["1", "2", "3"].map(|it| top.join(it));
+    let read = |path: &str| fs::read(new.mount(1).join(path)).unwrap();
+    old.emberfs(&[&"volume", &"create", &one, &two]).unwrap();
+    deliver(&one.join("inbox"), b"first").unwrap();
+    deliver(&one.join("moved"), b"moved").unwrap();
+    succeeds(&mut follow(&new, &repo));
+    pass_on(&old, &repo, &new);
+
+    // The first repository may be lost, so that the standby has the only copy.
+    expect_failure(&mut follow(&new, &Repo::in_directory()), "not from that repository");
+
+    // The volume existed at that time, but has only a later backup left.
+    let then = repo.run(&top);
+    deliver(&one.join("later"), b"later").unwrap();
+    repo.run(&one);
+    repo.ok(&[&"prune", &"/1", &"--keep-last=1"]);
+    let mut dated = standby(&new, "promote", 1);
+    expect_failure(dated.args(["--at", text(&then["time"])]), "/1 has no backup from that time");
+    assert_eq!(read("1/inbox"), b"first");
+
+    // The message is in neither volume's last backup, and the promotion fails once the cluster is writable.
+    repo.run(&two);
+    deliver(&two.join("moved"), b"moved").unwrap();
+    fs::remove_file(one.join("moved")).unwrap();
+    repo.run(&one);
+    let mut failing = standby(&new, "promote", 1);
+    expect_failure(failing.args(["--drill", "--moved-into=/proc"]), "the cluster is writable, but");
+    assert!(maybe_moved(&new.mount(1)).is_empty());
+    succeeds(standby(&new, "promote", 1).arg("--drill"));
+    assert_eq!(maybe_moved(&new.mount(1)), [b"moved"]);
+    succeeds(follow(&new, &repo).arg("--discard"));
+
+    // The repository goes back to a time before a volume was made.
+    let older = repo.path("older");
+    succeeds(Command::new("cp").args(["-a", &repo.url]).arg(&older));
+    old.emberfs(&[&"volume", &"create", &three]).unwrap();
+    deliver(&three.join("inbox"), b"only copy").unwrap();
+    deliver(&one.join("newest"), b"newest").unwrap();
+    pass_on(&old, &repo, &new);
+    assert!(maybe_moved(&new.mount(1)).is_empty());
+    renameat_with(CWD, &older, CWD, &repo.url, RenameFlags::EXCHANGE).unwrap();
+    let refuses = |it: &&Value| it["error"].to_string().contains("no longer has the backup");
+    let all_refuse = || (volumes(&new).iter().filter(refuses).count() == 4).then_some(());
+    assert!(wait_for("the refusals", all_refuse).is_ok(), "{:#?}", volumes(&new));
+    assert_eq!([read("3/inbox"), read("1/newest")], [&b"only copy"[..], b"newest"]);
+
+    // The volume could come back just after a command has given up asking it.
+    [1, 3].into_iter().for_each(|node| new.kill(node).unwrap());
+    let says_so = || {
+        let output = new
+            .command()
+            .args(["volume", "set-top", "--mode=700"])
+            .arg(new.mount(2))
+            .output()
+            .unwrap();
+        assert!(!output.status.success());
+        String::from_utf8_lossy(&output.stderr).contains("cannot tell whether").then_some(())
+    };
+    wait_for("the refusal", says_so).unwrap();
 }
 
 /// The followers that a node has started.
