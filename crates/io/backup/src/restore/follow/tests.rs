@@ -221,6 +221,8 @@ struct Recorder {
     applied: Applied,
     comparisons: usize,
     erasures: usize,
+    /// The volumes inside, each with the last backup that it has been given.
+    inner: BTreeMap<PathBuf, BackupId>,
 }
 
 impl Cluster for Recorder {
@@ -232,15 +234,16 @@ impl Cluster for Recorder {
     }
 
     fn inner_volumes(&mut self) -> Result<BTreeSet<PathBuf>> {
-        Ok(BTreeSet::new())
+        Ok(self.inner.keys().cloned().collect())
     }
 
-    fn last_backup(&mut self, _: &Path, _: bool) -> Result<Option<BackupId>> {
-        unreachable!("it has no volumes inside")
+    fn last_backup(&mut self, volume: &Path, _: bool) -> Result<Option<BackupId>> {
+        Ok(Some(self.inner[volume]))
     }
 
-    fn remove_volume(&mut self, _: &Path) -> Result<()> {
-        unreachable!("it has no volumes inside")
+    fn remove_volume(&mut self, volume: &Path) -> Result<()> {
+        self.inner.remove(volume).unwrap();
+        Ok(())
     }
 
     fn create_volumes(&mut self, _: &BTreeSet<PathBuf>) -> Result<()> {
@@ -412,9 +415,38 @@ fn follow_appends() {
     assert_eq!(fs::read(standby.dir.path().join("top/5")).unwrap(), b"mmm");
 }
 
+/// A volume that the repository lacks has been removed only if a backup from after its own says so.
+fn follow_without_a_volume() {
+    let (source, mut standby) = (Source::new(0), Standby::new());
+    let back_up =
+        || source.site.back_up_with(|it| it.volumes_below = &|| Some(Vec::new())).unwrap().id;
+    fs::create_dir(standby.dir.path().join("top/inner")).unwrap();
+    standby.cluster.inner.insert("inner".into(), back_up());
+    standby.catch_up(&source, i64::MAX).unwrap();
+    assert_eq!(standby.cluster.inner.len(), 1);
+    back_up();
+    standby.catch_up(&source, i64::MAX).unwrap();
+    assert!(standby.cluster.inner.is_empty());
+}
+
 #[test]
 fn a_volume_is_a_whole_backup_or_says_that_it_is_not() {
     follow_appends();
+    follow_without_a_volume();
     follow_through_damage();
     (0..8).for_each(follow_history);
+}
+
+/// SR1.
+#[test]
+#[should_panic(expected = "lacks data that was damaged on every copy")]
+fn known_bug_a_standby_applies_the_rest_of_a_backup_that_lacks_a_block() {
+    let mut site = Site::new();
+    site.deliver("inbox", InodeId(5), b"mail");
+    let id = site.back_up().id;
+    site.edit_last_manifest(|it| it.summary.unreadable_bytes = 1);
+    let (repository, none) = (&site.repository, Path::new(""));
+    let follower =
+        Follower { repository, path: "/", into: none, marker: none, cache: none, lock_files: &[] };
+    assert_eq!(follower.goal(None).unwrap().edition.backup, Some(id));
 }
