@@ -259,7 +259,7 @@ fn a_standby_keeps_its_mail_through_wrong_commands_a_failed_promotion_and_an_old
     assert_eq!([read("3/inbox"), read("1/newest")], [&b"only copy"[..], b"newest"]);
 
     // The volume could come back just after a command has given up asking it.
-    [1, 3].into_iter().for_each(|node| new.kill(node).unwrap());
+    new.kill(1).and_then(|()| new.kill(3)).unwrap();
     let says_so = || {
         let output = new
             .command()
