@@ -19,6 +19,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Background work in the tail of a commit](background-io.md)
 - [Background threads in the tail of a commit](background-threads.md)
 - [Flushes for records that nobody awaits](unawaited-records.md)
+- [Fewer messages for each commit](trailing-replicas.md)
 - [Checkpoints in the tail of a commit](checkpoint-tail.md)
 - [Profile-guided optimization, and huge pages](guided-optimization.md)
 - [Spreading shards early, and short time slices](spreading-early.md)

@@ -195,3 +195,72 @@ One earlier pair, with a build from an hour before and a quieter host for that b
 With every node loaded, the p99s went from 8.3 to 5.0 on disk, from 0.87 to 0.81 on tmpfs, at 3.2 cores, and from 4.9 to 2.5 at 1 ms. We did not find out whether the host or the later commits explain the difference.
 
 We did not measure ext4 with a journal, a guest, the bare mount, a large store, or the first version, 2b13ec6.
+
+## The published tables of release 0.4.0
+
+These are of release 0.4.0 and its Dovecot example. The host was busy in the first table's second run.
+
+| | ab1b4b2d | ext4 beside it |
+| --- | --- | --- |
+| write + fsync on disk with an untrusted clock, p99 in ms | 1.9, 7.4, 5.6 | 2.8, 9.5, 2.1 |
+| Dovecot's deliveries a second with that clock | 837, 508, 574 | 1,637, 752, 1,582 |
+| 1,667 appends a second on the bare mount, p99 in ms | 5.7, 5.4, 5.8 | 1.7, 3.2, 1.2 |
+| the floor's p99 in ms: on disk; on tmpfs | 1.4, 2.2, 1.1; 0.09, 0.06, 0.06 | |
+
+    scripts/compare --seconds 3 {write,delivery},mailboxes=2000,journals={disk,tmpfs} \
+        delivery,mailboxes=2000,dev=--clock-runs-through-pauses=false
+    scripts/compare --seconds 2 append,mailboxes=2000{,\,way=mount} maildir hot \
+        imap,processes=32,volumes=32,mailboxes=128 lmtp,processes=32,volumes=32,mailboxes=256
+
+| | release 0.3 | ab1b4b2d | target |
+| --- | --- | --- | --- |
+| 1,667 a second on disk, p99 over the floor's: write + fsync | 1.06, 1.08, 2.90 | **1.01**, 0.76, **1.20** | 1.0 |
+| a whole delivery | 1.33, 1.60, 1.23 | 1.09, **1.16, 1.67** | 1.1 |
+| a delivery with an untrusted clock | 6.0, 5.0, 4.7 | 1.20, 1.22, **1.79** | 1.4 |
+| on tmpfs: write + fsync | 6.0, 6.8, 8.1 | **5.5, 6.0, 4.7** | 2 |
+| a whole delivery | 9.7, 12.0, 11.3 | **7.4, 8.9, 9.3** | 3 |
+| the primary's cores, for write + fsync on disk | 1.02, 1.02, 0.79 | 1.02, 1.02, 1.02 | 1.05 |
+| flat out, over ext4: appends | 0.87, 0.89, 0.86 | **1.29, 1.28, 1.35** | 1.5 |
+| the Maildir mix | 0.34, 0.38, 0.27 | **0.53, 0.65, 0.62** | 1.0 |
+| Dovecot's deliveries, 32 clients | 0.83, 1.09, 1.06 | 1.35, **1.12, 0.89** | 1.2 |
+| Dovecot's IMAP mix, 32 clients | 0.62, 1.09, 1.05 | **1.13, 1.17, 0.96** | 1.2 |
+| appends a second to one file, by 300 processes on three nodes | 51,300, 55,900, 63,000 | 83,800, 85,200, 84,100 | no slower |
+| appends a second on the bare mount | 4,870, 4,840, 4,880 | 6,100, 5,370, 5,850 | |
+| their p99 in ms | 13, 13, 13 | 20, 20, 17 | |
+
+The first version, 2b13ec6, made 3,570, 3,120 and 3,500 such appends a second on the bare mount, with a p99 of 15 to 16 ms.
+
+## Cheaper calls and polite polling (f7d115b8)
+
+[The manual](../docs/performance.md#a-servers-load) has the main rows, beside release 0.5.0. Both had f7d115b8's load, for 5 s. The release's cluster was made by a later `emberfs dev`, at version 4, since its own has no relay.
+With every node loaded, our processors waited for the host's for 27, 22 and 14 s in the runs of 0.5.0, and for 3, 1 and 5 s in those of f7d115b8. **That flatters the new build**: 0.5.0 did several times better in the section on e9710a76.
+With one node loaded they waited for 4.5, 1.2 and 0.9 s, and for under 0.5. Times are in ms.
+
+| | 0.5.0 | f7d115b8 |
+| --- | --- | --- |
+| every node loaded, median: on disk | 2.21, 2.21, 1.96 | 1.18, 0.99, 1.21 |
+| on tmpfs | 0.36, 0.53, 0.48 | 0.20, 0.21, 0.23 |
+| 1 ms apart | 2.77, 2.02, 2.02 | 1.33, 1.32, 1.34 |
+| the worst second: on tmpfs | 25, 36, 35 | 1.0, 1.2, 1.1 |
+| 1 ms apart | 85, 79, 53 | 2.9, 3.1, 3.3 |
+| the node's cores on disk; its callers', of which 1.0 are the load's own | 5.0, 6.0, 5.5; 2.3, 2.1, 2.3 | 3.5, 3.6, 3.8; 2.0, 1.7, 1.8 |
+| the floor's p99: on disk; on tmpfs | 2.1, 1.8, 1.8; 0.16, 0.15, 0.15 | 1.8, 1.9, 1.8; 0.14, 0.13, 0.15 |
+| one node loaded, median: on disk | 1.16, 1.12, 1.11 | 0.67, 0.71, 0.66 |
+| on tmpfs | 0.26, 0.23, 0.24 | 0.18, 0.17, 0.16 |
+| p99 on tmpfs at 4,650 writes a second | 0.90, 0.72, 0.74 | 0.51, 0.56, 0.57 |
+
+So 0.5.0 carries between 4,650 and 6,200 fsyncs a second with a p99 under 1 ms, and f7d115b8 between 6,200 and about 8,400. The target was twice as many.
+
+We also alternated with f71ca5d9, which lacks this work. The host was busy in most of those runs. Each p99 is followed by the cores that it stole.
+
+| | f71ca5d9 | f7d115b8 |
+| --- | --- | --- |
+| every node loaded: tmpfs | 0.72 (0.0), 0.95 (0.2), 2.5 (0.7) | 0.65 (0.0), 2.0 (1.1), 0.66 (0.0) |
+| its engine threads' cores, for three nodes | 9.4, 9.6, 8.6 | 6.6, 7.4, 6.9 |
+| 1 ms apart | 2.0 (0.0), 11 (2.6), 9.2 (1.3) | 2.4 (0.4), 5.7 (2.6), 2.1 (0.1) |
+| disk | 3.3 (0.0), 7.0 (0.8), 6.0 (0.3) | 6.5 (0.9), 9.3 (1.3), 21 (3.5) |
+| one node at 8,400 writes a second, tmpfs | 0.88 (0.0), 0.82 (0.0), 1.2 (0.1) | 1.9 (0.3), 1.0 (0.1), 0.89 (0.1) |
+
+**On a quiet host, the clear gain over f71ca5d9 is a quarter of the engine's cores, and of the median on tmpfs.** Its p99s at a distance and on disk were already as low, so most of the change from the section on e9710a76 may be the host's.
+The new build was slower on disk in all three pairs, and had more stolen from it in all three. So these do not rule out a loss there on a busy host.
+We did not measure ext4 with a journal, a guest, or the first version, 2b13ec6.

@@ -90,7 +90,46 @@ a second. The fleets differ in their peers, 32 against 8, and in their builds, a
 ## What stands in the way
 
 1. **The engine's work for each call, on a machine with few cores.** The default allows a third of the cores, and the load needs over two of these. A third thread would find an idle core.
-2. **Packets.** A server sends about 30 segments for each commit at half the load, and that count includes its work as a replica and the tunnel's own. With nine shards and 32 peers, hardly any two records share one. One connection for each peer would let batches grow with the load.
+2. **Packets.** A server sends about 30 segments for each commit at half the load, and that count includes its work as a replica and the tunnel's own. With nine shards and 32 peers, hardly any two records share one. We expected one connection for each peer to help, but [the sum says otherwise](trailing-replicas.md#what-is-sent).
 3. **Waking callers from the engine threads**, which the completion thread now does. It gave two saturated threads a fifth more [on one machine](work-per-call.md).
 
 On 32 idle cores none of these shows: see [the scorecards](scorecards.md).
+
+## Three servers on one machine (f7d115b8)
+
+This is the release build, with a server's whole load on each of three nodes, on 32 virtual processors and one disk. **No fleet has run this build.** Each column is the quietest of three runs of 5 s, of which one second is a burst.
+The limit is the floor at the same rate, from the scorecard's runs, with 1 ms added for the distance. Times are in µs, and cores are for the whole machine.
+
+| | tmpfs | tmpfs, 1 ms apart | disk |
+| --- | --- | --- | --- |
+| cores that the host stole | 0.0 | 0.1 | 0.9 |
+| the limit: p50; p99 | 79; 135 | 1,079; 1,135 | 830; 1,830 |
+| write + fsync on the median node: p50 | 196 | 1,286 | 1,520 |
+| **p99: the first node, the median, the last** | **640, 660, 677** | **1,919, 2,072, 2,326** | **6,455, 6,537, 6,996** |
+| that over the limit: p50; p99 | 2.5; 4.9 | 1.2; 1.8 | 1.8; 3.6 |
+| the worst second's p99 | 782 | 2,408 | 12,386 |
+| the typical write: late; in `write`; in `fsync` | 49; 12; 135 | 54; 20; 1,212 | 74; 40; 1,411 |
+| the slowest 1% | 332; 27; 988 | 1,191; 267; 1,945 | 10,580; 108; 4,231 |
+| engine threads, with their polling: running; waiting for a core | 6.9; 0.01 | 8.2; 0.01 | 7.3; 0.26 |
+| callers: running; waiting for a core | 5.4; 2.0 | 5.3; 2.8 | 5.3; 3.9 |
+| digestion; warming; send workers | 0.8; 0.2; 0.1 | 0.8; 0.3; 0.2 | 0.9; 0.3; 0.2 |
+| the flushers; the relays that make the distance | | 3.1 for the relays | 0.5 for the flushers |
+| TCP segments a second | 73,000 | 147,000, since the relay repeats each | 66,000 |
+
+The three nodes differ little, since they share the machine. The host was busy in all three of these runs on disk. In quieter ones without phases, the p50 was 990 to 1,210 and the p99 3,050 to 4,970, or 1.6 to 2.7 times the limit.
+
+## Why the p99 at 1 ms was three round trips
+
+It is not that a commit takes more than one. The typical `fsync` takes 1.2 ms. Runs of the earlier build, with each operation's time on a run queue, showed these parts.
+
+1. **The burst filled the machine.** Its second is a fifth of the run, so it decides the p99 once callers queue for processors. The relays' three polling threads bring that nearer. [Polite polling](polite-polling.md) softens it, and [cheaper calls](cheaper-calls.md) put it off.
+2. **The tail that tmpfs has anyway**, of about 0.5 ms. A third to a half of it is a caller that waits for a processor. So 1.4 ms at a distance needs 0.4 ms without one.
+3. **A process's own large delivery**, which takes 11 to 12 ms for each MB at that distance. Its next write is then late.
+4. **Recalls of read leases.** They are our reading of the 0.2 to 0.3 ms in `write`, which would be a round trip for a fifth of the slowest writes. Leases become [brief](brief-leases.md) in a volume only after its first recall, so a short run meets many. Making a whole shard wary at once is untried.
+
+## What stands in the way now
+
+- **On tmpfs:** callers that the kernel packs onto few processors, and turns of the engine in which no function stands out.
+- **On disk:** three journals on one virtual disk. The floor's own p99 is 1.8 ms. [Changes to the flusher's scheduling](trailing-replicas.md#other-trials-on-the-way) gained nothing.
+- **A burst fills the journal to over half**, since a server also journals for two others. Large writers are then paced. That did not decide the tail here, but it may on a slower disk.
+- **Background work.** With two million files on tmpfs, at `opt-level = 2`, the p99 was 0.69 ms, then 1.5 beside full backups, and 0.87 after them, in one run. The target is 1.3 times. RocksDB's layout is unchanged, and no run had 50 million files.
