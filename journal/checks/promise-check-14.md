@@ -1,7 +1,44 @@
 # The fourteenth check of the promises
 
-The reviewer wrote none of the product's code. Until the last section, every run had three cores of a machine whose load average was 60 to 170, and an audit wants five.
-So those runs show losses and wrong answers, and say little about promise 5.
+**On the release programs of f7d115b8, promises 1 to 4 held in nine runs, with 6.7 million calls. Promise 5 did not: two renames took 6.1 and 6.2 s (Y6).** Six runs passed, and `crowds` was one of them, for the first time.
+The attacks before that found one loss, which has been fixed. The reviewer wrote none of the product's code.
+
+## The audits of f7d115b8
+
+Each had eight cores, which it shared with the full test suite at a load average of 65 to 180. None was repeated. The seeds were new, and clocks were trusted unless a row says otherwise.
+No fsynced write was lost, no read was stale, no lock had two holders, and no watcher was told late. No takeover that was timed came more than 1.04 s after its lease's end.
+
+| run | calls | fsyncs | faults and commands | longest call, s | rules broken |
+| --- | ---: | ---: | ---: | ---: | --- |
+| `random-plan 9130001 110 all` | 798,203 | 62,121 | 15 | 6.17 | `deadline` 2 |
+| `random-plan 9130002 110 all`, untrusted | 701,473 | 61,918 | 17 | 4.42 | `available` 1 |
+| `random-plan 9130003 110 all thin`, with polling | 815,034 | 59,634 | 13 | 4.40 | |
+| `random-plan 9130004 60`, `RATE=1667` | 906,745 | 201,192 | 5 | 4.59 | |
+| `crowds` | 495,829 | 26,156 | 9 | 4.44 | |
+| `apart`, stopped clocks | 390,857 | 45,962 | 7 | 4.12 | `available` 4 |
+| `deferring`, mdbox, untrusted | 223,098 | 13,260 | 14 | 4.41 | |
+| `q-upgrade`, from 44dbb9e9 | 1,680,663 | 155,288 | 65 | 3.56 | |
+| `thin-sites` | 664,761 | 30,165 | 7 | 4.23 | |
+
+1. **The two renames** were on the bare mount. They queued for the kernel's lock behind renames that waited out a paused node, and then behind ones that met a killed daemon, 3 s later. That is Y6.
+2. **The five errors** were all waits for a lock, which its primary failed after over 4 s. We followed two. In one, the holder's node had crashed while another volume was down, and the lock passed on as that returned. In the other, the holder's node was cut off from the primary.
+   That fits what [the manual](../../docs/semantics.md#locks) says of a holder that uses a volume which is down or cut off, and the audit does not excuse it. We did not find which change the primary waited for.
+
+**The target's load was not reached:** the run that asked for 1,667 fsyncs a second on each node made about 670. Backups, the standby, slow disks, clients without copies and `detect_pauses` were not audited.
+
+Clients without copies, lasting file handles and fixes to the standby were merged after that. So two more runs followed on the release programs of 7d8ecb8e, and **both passed**. They use none of those features.
+
+| run | calls | fsyncs | faults and commands | longest call, s |
+| --- | ---: | ---: | ---: | ---: |
+| `random-plan 9130005 80 all` | 622,472 | 47,904 | 10 | 3.96 |
+| `random-plan 9130006 80 all`, untrusted | 508,581 | 46,361 | 16 | 4.07 |
+
+Five earlier runs, on quick builds of the branches and three cores, had 1.5 million calls and two breaches:
+
+- A directory's rename failed after 2.5 s. It had queued behind renames that waited out one fault, and was charged for that when a second came (J15b, J15c).
+- A create took 5.08 s after all nodes had lost power. The volume was back after 3.1 s, and the create was the last of a queue for one directory (Y2). [The eleventh check](promise-check-11.md) had late opens at such a moment too.
+
+The runs below also had three cores, of a machine whose load average was 60 to 170. So they show losses and wrong answers, and say little about promise 5.
 
 ## What the attacks found
 
