@@ -76,6 +76,8 @@ pub(crate) struct Head {
     /// A search has fenced the members that were born of it until then.
     pub searched: Instant,
     pub ranks: Ranks,
+    /// It opened the lock's open file. So it is older than the lock, even if they date from the same tick.
+    pub is_opener: bool,
     /// As `searched`, under an earlier daemon. Those members have their fences, and must not get second ones.
     #[serde(skip)]
     pub spared: Instant,
@@ -97,7 +99,7 @@ impl Family {
         Some(&self.heads[self.place(process).ok()?])
     }
 
-    fn head_mut(&mut self, process: ProcessId) -> Option<&mut Head> {
+    pub fn head_mut(&mut self, process: ProcessId) -> Option<&mut Head> {
         self.place(process).ok().map(|at| &mut self.heads[at])
     }
 
@@ -235,9 +237,19 @@ impl Table {
             Err(at) => {
                 let is_done = record.loss.was_told_of(id);
                 let (until, rank) = if is_done { record.loss.told } else { (Instant::NEVER, None) };
-                let (told, (left, searched, spared)) = (until, Default::default());
+                let (told, (left, searched, spared, is_opener)) = (until, Default::default());
                 let ranks = Ranks { until: rank, told: rank };
-                let head = Head { process, until, is_done, told, searched, ranks, spared, left };
+                let head = Head {
+                    process,
+                    until,
+                    is_done,
+                    told,
+                    searched,
+                    ranks,
+                    is_opener,
+                    spared,
+                    left,
+                };
                 family.heads.insert(at, head);
                 record.leads.push(id);
             }
@@ -418,8 +430,13 @@ impl Callers {
             table.note_leaving(id, process, stored.is_done, stored.until);
         }
         let head = table.families.get_mut(id).head_mut(process).expect("it was just added");
-        *head =
-            Head { told: stored.told, ranks: stored.ranks, searched, spared: searched, ..*head };
+        *head = Head {
+            until: head.until,
+            is_done: head.is_done,
+            spared: searched,
+            left: head.left,
+            ..stored
+        };
     }
 
     /// Notes that a lock is lost. Gives the live heads that still had it. They are now losers, whose fences

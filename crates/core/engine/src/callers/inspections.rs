@@ -243,6 +243,8 @@ impl Callers {
             let may_have_lent = lost.is_some() && (is_opener || host.is_exiting(process));
             let table = &mut *self.write();
             table.add_head(id, process, host);
+            let head = table.families.get_mut(id).head_mut(process).expect("it was just added");
+            head.is_opener |= is_opener;
             // The next daemon would not know the parent of an orphan.
             if taker != Some(process) {
                 let record = table.processes.watch(process, host);

@@ -119,7 +119,8 @@ impl Table {
                 // A caller that has closed the file stands for an unknown parent.
                 let knows_parent =
                     || !own.is_orphan && own.parent.is_some_and(|it| family.head(it).is_some());
-                if ancestor.0 == call.process && (head.is_done || knows_parent()) {
+                if ancestor.0 == call.process && (head.is_done || head.is_opener || knows_parent())
+                {
                     continue;
                 }
                 let last_birth = family.last_birth(head, !self.processes.is_watched(ancestor.0));
