@@ -725,6 +725,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [TL3i. A script's children escaped a `flock` that it had left to another process](bugs/tl3i-opener-leaves-a-flock.md)
 - [TL3m, TL3j, TL3k and NL2g. Members that a node forgot](bugs/tl3m-families-across-daemons.md)
 - [TL3n, TL3p and TL3q. Every closer is a head](bugs/tl3n-every-closer-is-a-head.md)
+- [TL3r. An opener from the lock's own tick](bugs/tl3r-an-opener-from-the-locks-tick.md)
 - [RO1. `roll` and `rebalance` reported more than they knew](bugs/ro1-roll-and-rebalance.md)
 - [`--removed-since` was read in the server's zone](bugs/removed-since-in-the-servers-zone.md)
 - [RS1. `--removed-since` silently left out some removed files](bugs/rs1-removed-since-omits-files.md)

@@ -59,3 +59,17 @@ A send worker keeps the priority of the thread that starts it, which is now usua
 - **The journal's pressure.** A burst does take the journal to 50 to 66%, where large writers are paced and polling stops for 2 s. But with a journal four times the size, which stayed under 37%, that second was as bad: 10 to 26 on tmpfs, and 22 to 48 on disk. So it was if polling never stopped.
 - **The callers' way of polling**, which changes once under a quarter of the processors are idle. Always yielding seemed to halve the tail, but the variants had run in a fixed order. Shuffled, it gained nothing, and beside loops on every core it was twelve times worse.
 - **Pollers that slow their sibling hyperthreads.** Pausing for 3 µs in each idle pass, and for 5 µs between a caller's yields, changed the engine's time by under 2%.
+
+## The release build on disk, with it and without
+
+Three pairs of runs had suggested a loss on disk. So we built one commit twice, with the profile, and turned politeness off in one. These are p99s with every node loaded, in alternating runs.
+
+| | without | polite |
+| --- | --- | --- |
+| six runs of 8 s each on an overbooked host | 4.2, 7.4, 1,698, 4.4, 3.8, 43 | 332, 1,215, 1,045, 4.2, 181, 86 |
+| the seconds for which our processors waited for the host's | 3, 13, 212, 18, 0.2, 75 | 86, 170, 174, 8, 114, 108 |
+| ten runs of 6 s each, in the other order | 37, 6.7, 4.7, 3.0, 4.3, 4.0, 3.7, 4.8, 3.5, 4.0 | 3.2, 19, 4.6, 5.8, 4.9, 3.4, 5.2, 2.9, 3.4, 4.0 |
+| the same seconds | 19, 10, 3.6, 0.5, 0.5, 0.2, 0.1, 0.2, 0.2, 0.8 | 0.9, 20, 4.0, 4.3, 1.4, 0.3, 1.9, 0.1, 0.2, 0.6 |
+
+The p99 follows the host's wait, and at equal waits the builds are alike. The polite build had the longer wait in 10 of 16 pairs, which chance can explain, but we have not excluded that it causes some.
+So the release build shows neither a gain nor a loss on disk. We keep the rule for the saturated case above.

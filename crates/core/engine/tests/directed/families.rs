@@ -431,6 +431,21 @@ fn an_opener_that_left_a_flock_before_its_loss_keeps_its_children_in_the_family(
     }
 }
 
+/// `TL3r`.
+#[test]
+fn an_opener_that_has_closed_is_no_member_although_its_lock_dates_from_the_tick_of_its_birth() {
+    for fault in [Fault::Cut, Fault::Crash, Fault::LaterCrash] {
+        let rig = &mut Rig::new();
+        let shell = rig.create(D);
+        let child = share_flock(rig, shell);
+        rig.kernel.births.lock().unwrap().insert(shell.pid, rig.now());
+        rig.run(SECOND / 10);
+        close(rig, shell);
+        lose_locks(rig, fault);
+        assert!(!is_fenced(rig, shell) && is_fenced(rig, child), "{fault:?}");
+    }
+}
+
 #[test]
 fn an_opener_is_no_head_of_its_childs_own_lock_or_of_a_flock_that_follows_its_close() {
     for fault in [Fault::Cut, Fault::Crash, Fault::LaterCrash] {
