@@ -7,7 +7,8 @@ The variant is a list of words, joined by `-`. The fault is a cut from all until
 during which the writes are made; `crash`: the daemon is killed; `pause`: it is frozen; `reload`: it is reloaded before the cut;
 `twice`: it is killed after the cut; `restart`: the whole node restarts. `library` runs the families under the library, `guest` distrusts the clock, and `local` has node 2 lead volume b.
 Any other word picks the shapes or the kinds of lock that have it in their names. The `racing` shapes run only if they are picked,
-since they are right only if the node's search of its processes ends before their holders do. `unfinalized` keeps the cluster at the last version."""
+since they are right only if the node's search of its processes ends before their holders do. So does the `unfenced` shape, which is bug TL3s.
+`unfinalized` keeps the cluster at the last version."""
 
 import itertools
 import os
@@ -448,6 +449,14 @@ def child_of_an_opener_that_has_closed(it):
 
 
 @member(SHARED)
+def unfenced_sharer_that_closes_after_the_loss(it):
+    time.sleep(0.05), it.take_by_a_child()
+    yield
+    it.head.ask("drop()")
+    return it.head
+
+
+@member(SHARED)
 def orphan_of_an_opener(it):
     it.take_by_a_child()
     child = it.head.fork()
@@ -724,7 +733,8 @@ def case():
     families = []
     for shape, kinds, is_member in SHAPES:
         for name, kind in ((f"{shape.__name__}.{kind}", kind) for kind in kinds):
-            if all(word in name for word in WORDS - FAULTS) and ("racing" in name) == ("racing" in WORDS):
+            is_picked = all((word in name) == (word in WORDS) for word in ("racing", "unfenced"))
+            if is_picked and all(word in name for word in WORDS - FAULTS):
                 story = shape(family := Family(cluster, top, kind, name))
                 family.is_midway = next(story) is MIDWAY
                 families.append((family, story, is_member, rivals.fork()))
