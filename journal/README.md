@@ -18,6 +18,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Callers poll only near a commit's expected end](polling-near-the-end.md)
 - [Background work in the tail of a commit](background-io.md)
 - [Background threads in the tail of a commit](background-threads.md)
+- [Mail's tail beside a backup](backup-tail.md)
 - [Flushes for records that nobody awaits](unawaited-records.md)
 - [Fewer messages for each commit](trailing-replicas.md)
 - [Checkpoints in the tail of a commit](checkpoint-tail.md)
@@ -60,6 +61,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Logging appends](logged-appends.md)
 - [Logs that grew by small appends](aged-logs.md)
 - [Speed before release 0.3, and the targets that it missed](performance-figures.md)
+- [The runs behind the figures of release 0.6.0](figures-of-0.6.md)
 
 ## The two ways in
 
@@ -85,6 +87,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [What bounds a Maildir delivery, and Dovecot's](deliveries.md)
 - [The three commits of a Dovecot delivery](dovecot-commits.md)
 - [Deferring the commits of links, renames and closes](deferring.md)
+- [A delivery's fourth commit, and a delivery with only one](one-commit.md)
 - [A guest's confirmations: as debts, or until the next pause](guest-debts.md)
 - [A delivery away from the primary](far-deliveries.md)
 - [Counting the commits and round trips of everyday operations](operations.md)
@@ -131,6 +134,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [A catch-up costs what changed](catching-up.md)
 - [Background work that follows the size of the node](background-work.md)
 - [Thin copies: staying writable after a second fault](thin-copies.md)
+- [A site and then a server, with every server at its peak](two-losses-at-the-peak.md)
 - [A node without its copies serves as a client](absent-copies.md)
 - [Retiring protocol version 1, and migrating a cluster of release 0.2](migration.md)
 - [What release 0.3 changed](release-0.3.md)
@@ -143,6 +147,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [The lease term as a setting](lease-term.md)
 - [Sites above racks](sites.md)
 - [Balance: leveling without sites, and weighing load and bytes](balance.md)
+- [The operators' commands at 10,000 volumes](commands-at-size.md)
 - [The claims of a lost site](batched-claims.md)
 - [Seeing a running cluster](operating.md)
 - [The health of the whole cluster](cluster-status.md)
@@ -152,6 +157,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Noticing a restore of etcd without asking etcd (V8)](watermarks.md)
 - [Noticing that a journal has gone back (U5, S9r)](journal-watermarks.md)
 - [Running beside only the last release](one-release-back.md)
+- [Old formats are converted as they are read](converting-on-reading.md)
 - [The trash, and sets of backups](trash.md)
 - [A backup visits what changed](logged-backups.md)
 - [Quick backups, and the check as a job of its own](quick-backups.md)
@@ -163,7 +169,6 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Settings, `du`, and the speed of a restore](operators-day.md)
 - [Experiments at scale, before release 0.3](scale-experiments.md), and [the figures up to release 0.4](scale-figures.md)
 - [Nodes that hold no copies](client-nodes.md)
-- [Experiments at scale, before release 0.3](scale-experiments.md)
 
 ## How we know
 
@@ -200,6 +205,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [The twelfth check of the promises](checks/promise-check-12.md)
 - [The thirteenth check of the promises, which only read code](checks/promise-check-13.md)
 - [The fourteenth check of the promises, and the bugs that were planted for the audit](checks/promise-check-14.md)
+- [The fifteenth check: clients, handles, the standby, and why waits for locks fail](checks/promise-check-15.md)
+- [The sixteenth check: release 0.6, on one machine and on 48](checks/promise-check-16.md)
 - [Failed changes, the end of a watch, and the library's own close](checks/failed-changes-and-ended-watches.md)
 - [An attack on backups, the trash, and the upgrade from release 0.3](checks/backups-trash-and-upgrade.md)
 - [An attack on fsync, locks, the mount and descriptors](checks/calls-after-release-0.3.md)
@@ -518,6 +525,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [Independent tests of 270774ff, and of its fixes](checks/independent-tests-of-270774ff.md)
 - [Attacks on the holder, the seal's rotation, the repository's owner and the migration](checks/attacks-after-release-0.5.md)
 - [Attacks on mail routing, the cordon and four smaller changes](checks/routing-and-cordon.md)
+- [Attacks on what had only been read, and a second reading of changed tests](checks/attacks-on-what-was-only-read.md)
+- [Attacks on a damaged standby, restores and mixed releases](checks/attacks-on-damage-and-mixed-releases.md)
 - [PB1. `backup prune .` inside one volume pruned every volume](bugs/pb1-prune-of-a-dot.md)
 - [B1. A disaster drill stopped the live cluster's backups](bugs/b1-drill-stops-the-backups.md)
 - [A stray file in a repository failed every command](bugs/strays-in-a-repository.md)
@@ -642,6 +651,9 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [MF3. Connections outlasted the dead server that they had been passed to](bugs/mf3-session-outlasts-its-server.md)
 - [MF4. In etcd, a cordon could not be lifted](bugs/mf4-cordon-for-good.md)
 - [MF9. A full queue of new connections looks like a dead server](bugs/mf9-full-queue-looks-dead.md)
+- [TH9. A new thin copy fetched all of its volume's contents](bugs/th9-thin-copy-fetches-everything.md)
+- [TH10. Thin copies were not seated under load](bugs/th10-small-chunks-starve-a-loan.md)
+- [TH11. Sound nodes were fenced when a thin copy won the election](bugs/th11-thin-winner-fences-sound-nodes.md)
 - [MA3. The manual's way to hand Postfix's mail to Dovecot bounced all of it](bugs/ma3-postfix-by-lmtp.md)
 - [EX1. Dovecot dropped a waiting `EXPUNGE` or `STORE`](bugs/ex1-expunge-is-dropped.md)
 - [NL1, NL5, NL6. The Cyrus example shared what must stay on one server](bugs/nl1-cyrus-shares-too-much.md)
@@ -726,9 +738,15 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [TL3m, TL3j, TL3k and NL2g. Members that a node forgot](bugs/tl3m-families-across-daemons.md)
 - [TL3n, TL3p and TL3q. Every closer is a head](bugs/tl3n-every-closer-is-a-head.md)
 - [TL3r. An opener from the lock's own tick](bugs/tl3r-an-opener-from-the-locks-tick.md)
+- [TL3s. A sharer that closed in a partial cut was not fenced](bugs/tl3s-a-sharer-that-leaves-late.md)
+- [FD9. A stalled index on a full disk](bugs/fd9-a-stalled-index-on-a-full-disk.md)
 - [RO1. `roll` and `rebalance` reported more than they knew](bugs/ro1-roll-and-rebalance.md)
+- [RO3. `roll` took a crash for the reboot that it had ordered](bugs/ro3-roll-takes-a-crash-for-a-reboot.md)
 - [`--removed-since` was read in the server's zone](bugs/removed-since-in-the-servers-zone.md)
 - [RS1. `--removed-since` silently left out some removed files](bugs/rs1-removed-since-omits-files.md)
+- [FH3. The handle of a live file gives `ESTALE`](bugs/fh3-handle-of-a-moving-directory.md)
+- [FH9. `open_by_handle_at` gave `EBADF` in an outage](bugs/fh9-handle-gives-ebadf.md)
+- [RS2. The rename of a moved directory gives `ESTALE` every time](bugs/rs2-rename-of-a-moved-directory.md)
 - [An `undelete` that was given again passed over a hard link](bugs/resumed-undelete-skips-a-link.md)
 - [E10c again. A lock handed an uncommitted write on to its next holder](bugs/e10c-unlock-waits.md)
 - [YC1. A node that started with a revoked certificate never takes its tenure](bugs/yc1-revoked-at-its-start.md)
@@ -771,6 +789,9 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [AD2c. Nodes that started during read errors needed a reload after them](bugs/ad2c-unreadable-journal-is-absent.md)
 - [AD1. Erased mail came back if the backup store's clock was ahead](bugs/ad1-store-clock-brings-back-erased-mail.md)
 - [A new primary put off a backup that was due for a minute](bugs/new-primary-delays-its-backup.md)
+- [SR1. One lost block stopped its volume's standby](bugs/sr1-damage-stops-a-standby.md)
+- [SR2 to SR5. A standby's volumes, and its deep directories](bugs/sr2-standby-and-its-volumes.md)
+- [`backup run --quick` read the whole index](bugs/backup-run-scans-the-index.md)
 - [AH3. A volume forgot its accepted loss](bugs/ah3-loss-is-forgotten.md)
 - [AH2. A node still made a copy beneath a missing disk](bugs/ah2-copy-beneath-unrecorded-disk.md)
 - [AH6. An empty disk was refused as "not mounted"](bugs/ah6-empty-disk-is-refused.md)
@@ -817,6 +838,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [BD1. Closes were charged for a freeze that had ended](bugs/bd1-closes-inherit-a-freeze.md)
 - [O4. Changing `seal.key`](bugs/o4-changing-the-seal-key.md)
 - [LI2d. A handler that forked during the search for a path's mount crashed its child](bugs/li2d-fork-in-the-search-for-a-mount.md)
+- [A new node did not start with `--config config.toml`](bugs/configuration-by-its-bare-name.md)
 - [DF4. A process that defers was killed for a close, long after its error](bugs/df4-killed-for-a-close-after-exec.md)
 - [A process that had used every descriptor was killed at its exit](bugs/killed-without-its-exit-guard.md)
 - [Y13. A call on a lazy directory could take 8 s across two faults](bugs/y13-upgrade-starts-a-new-deadline.md)

@@ -30,7 +30,11 @@ Each size had one backup of all its new files, and then six of ten deliveries ea
 | 797,000 | **8.5 s**, 68 MB | 1.9 to 2.6 s, 25 MB |
 
 The target is under 5 s and under 1% of 50 GB. The last column meets it, but **does not show a cost that is independent of the size**. The count includes the scrub and compactions.
-One guess is that a backup looks up the 4,096 inodes that changed last, which at 125,000 files were still in memory. That cost would have a bound. Five million files were not run.
+One guess is that a backup looks up the 4,096 inodes that changed last, which at 125,000 files were still in memory.
+
+That guess was wrong, or at least small. With five million files (case GS3), these backups took 11 to 20 s, nearly all of it [in the command](bugs/backup-run-scans-the-index.md), whose reads we had not counted.
+After that fix, six took 0.32 to 0.67 s, and the command and the daemons read 1 to 31 MB. The files had 32 bytes, and the repository was a directory. There a folder of 1,000 listed in 0.11 to 0.16 s with the release build,
+and in 0.4 to 2.1 s while two loaded clusters shared its three cores.
 
 The first column has another cause. A run of the index that is larger than those before it is merged by the *next* backup, which uploaded 26 and 15 MB of index. So that backup pays for its predecessor's change.
 This does not explain [J13](checks/large-server.md), whose runs needed no merge. A backup now logs why it visits every file.
@@ -56,7 +60,17 @@ On the same store a hold refused `erase` and kept an expired backup, `--removed-
 
 So the first change gained nothing where processors are free, and we had guessed the wrong bottleneck. The volume's one engine thread was busy throughout the local runs, with a flat profile: each file costs it a create, a write,
 a change of attributes, a sync, a rename and a close. To reach 7,000 would take fewer calls, such as one that makes a whole file. Another node is limited by the eight calls that a process may have under way.
-The release build was not measured.
+
+A second guess was that some call still waited for a commit. But with nodes 100 ms apart, 4,000 files took only 30 round trips.
+A call graph then showed one cost that grew with the restore's own design. A process log's intent file names 512 files, and eight groups of 128 overflowed it. So no write was logged, and each new file cost a search of all 512.
+
+| release build, on three busy cores, three alternating runs | groups of 128 | **groups of 32** |
+| --- | --- | --- |
+| the engine's µs for each file | 311, 313, 301 | 274, 242, 256 |
+| files a second | 1,572, 1,529, 1,573 | 1,652, 2,096, 2,031 |
+
+The target leaves the engine 143 µs, and the rest of its profile is flat. Two ways to save a call were not built. Without each file's own sync, another thread could use up the report of a lost write, and the file would get its name.
+And filling a whole directory under a temporary name would save the renames, but needs new rules for resuming.
 
 ## A repeated restore that failed
 
@@ -66,4 +80,4 @@ That is right, and the message now says to try again. By reading, a second attem
 ## What is left
 
 - `prune` reads every held backup's manifest in turn, at several requests each.
-- A test of the standby met `ESTALE` from the kernel for the rename of a directory that the library had probably moved (RS2). The restore's rename now looks the directory up and repeats the call. A plain case with a move on another node did not show it.
+- A test of the standby met `ESTALE` from the kernel for the rename of a directory that the library had probably moved (RS2). The restore's rename now looks the directory up and repeats the call. A [cause](bugs/rs2-rename-of-a-moved-directory.md) has since been fixed.

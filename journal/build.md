@@ -70,3 +70,8 @@ With 26 cluster tests at once, about 93 nodes were running at the peak, and each
 So ten cores now stay free, and 22 tests run at once. In the same run case PR5 missed its 20 s for setting up, beside a build on sixteen cores. That step takes 7.6 s beside the suite alone, and 7.7 s on release 0.5.
 
 At that width the whole suite passed once, at 9c4819d5, in 23 minutes, of which the cluster tests took 17.7. The tools were cached, and the dependencies compiled.
+
+## Small savings that we left
+
+Each case strips a copy of the programs, for 0.3 core-seconds, and lists all cases, for 0.2. A test's disk in memory costs 0.03. Together that is about 1% of the work, or 15 s of the run.
+The release build also links the simulator and the model, but in the one build that we looked at they were done four minutes before `emberfs`.

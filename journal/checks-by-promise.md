@@ -175,7 +175,7 @@ Slow disks, and a long queue for one file, [can still break that](deadlines.md#s
 | promise | caught by |
 | --- | --- |
 | A dead node's copies are rebuilt, in other racks, so that a second may die. | `fleet`; the audit, which destroys one of twelve racks |
-| The map recovers from an overload, and a whole fleet can start at once. | `map`'s `backends`; 110 machines in [scale.md](../docs/scale.md) |
+| The map recovers from an overload, and a whole fleet can start at once. | `map`'s `backends`; [110 machines](scale-figures.md#120-machines-lose-a-rack) |
 | Many `volume create` commands can run at once. | the audit ran 110 on five nodes, against etcd |
 | Moving, draining and rebalancing fail no call, and a departed copy is erased only once three are sound. | `fleet`; sim |
 | A path does not lead through another volume's primary. | `fleet`; **Deadline** with two of the top volume's copies frozen |

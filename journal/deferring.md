@@ -64,9 +64,7 @@ On a disk under the same load, a delivery went from 19 to 17 ms against 4.1 on e
 ## What is left
 
 **A delivery waits for four commits, and the target was three.** Three are Dovecot's own syncs, of the message, of `new` and of the list of UIDs. The fourth pays for closing the index's log and cache.
-With `mail_fsync = never`, LMTP would wait for only one or two, and case DF2 finds that safe for Maildir, since the rename's debt covers all that came before it.
-The example does not use that, because the same file would lose mail on any other file system.
-Nor did we exempt the close of a file that has been locked, which would weaken what a close promises. An index in memory would also save that commit, but each delivery would then have to read the mailbox's whole state.
+[It turned out to be needed, and the other three can go](one-commit.md). An index in memory would also save that commit, but each delivery would then have to read the mailbox's whole state.
 
 `rsync` still pays for each file, since it reports each through a pipe.
 

@@ -15,7 +15,7 @@ A daemon that gave a cached inode another generation would break its open files,
 Two older clusters still accept each other's handles. In such a cluster the handle of a [substitute](bugs/f8-moved-directory-estale.md) could also meet another of the same volume, with a chance of 1 in 2^23 for each that is in use.
 
 **An outage.** `open_by_handle_at` turns every error but `ENOMEM` into `ESTALE`, so a live file would seem gone while its volume is unreachable. Those lookups give `ENOMEM` in place of `EIO`.
-The listings and lookups that find a directory's path cannot be told from others, so they still end in `ESTALE` (FH3).
+So do the listings and lookups that [find a directory's path](bugs/fh3-handle-of-a-moving-directory.md).
 
 **The notifier and the invalidator** use handles to ask what the kernel has cached. Their lookups of `.` and `..` get `ESTALE`, as before.
 
@@ -27,6 +27,3 @@ The listings and lookups that find a directory's path cannot be told from others
 | `Major64`, which leaves out the minor number | right, and `ESTALE` for the removed file |
 
 NFSv4, locks through NFS and the kernel's NFS server were not tried.
-
-**What remains.** The kernel gives up if a directory moves between its requests (FH3): 332 of 450 opens failed while another node moved an ancestor in a loop, and none found a wrong file.
-A handle that was taken through a substitute ends with that. If another machine removes a file whose inode this kernel has cached, its handle opens it until it is reclaimed, after about 200 ms.

@@ -141,6 +141,7 @@ We also tried this in SH2, RT6 and NL1. A review found that a slow reload or an 
 
 About 1,300 cluster tests ran once each beside a load average of 60 to 220, and one failed. In V2a, node 4 did not list a directory within 40 s of its restart. The nodes' logs were not kept, and the case then passed
 over 100 times, most of them on crowded cores. It is untraced. That rig now prints the end of each node's log when it fails.
+Later, 120 restarts of node 4, at random moments after that restore, all listed it. One guess fits: each mount takes one of a user's 128 fanotify groups, a node that gets none does not start, and crowded runs have since hit that limit. The rig would only have timed out.
 
 ## A replica that found room on a shared disk
 

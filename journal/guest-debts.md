@@ -18,7 +18,8 @@ These are round trips in a row, commits included, from `emberfs bench operations
 | `cp -r` | 51 for 20 | 7 | 1 |
 | `find` | 39 for 20 | 123 | 0 |
 
-Debts cannot help `FETCH` much, since Dovecot writes to its client after nearly every message, and each write pays. They do nothing for a process that only reads, which has no exit guard to pay through.
+Debts cannot help `FETCH` much, since Dovecot writes to its client after nearly every message, and each write pays.
+One confirmation after each *input* might do instead, but the library would have to see every way in which a process can learn something. We did not try that. They do nothing for a process that only reads, which has no exit guard to pay through.
 
 Four of a guest's budgets of commits rose, by one or two: flagging, `STORE`, `APPEND` and `rm -r`. Their budgets of round trips, which include those commits, fell from 35, 58, 86 and 75 to 5, 5, 12 and 52.
 
@@ -52,6 +53,22 @@ Such a node lets no write be logged. One that was logged just before a pause cou
 The count misses a pause of the host itself, if that is a guest, and a rewind of only the TSC while KVM's master clock is off. A suspended host is unproven, and we found no statement from any cloud.
 A missed pause allows a second of stale reads. An fsync stays exact.
 
-**No test pauses a real guest that runs emberfs.** Case C5e puts a file in place of the records, and fails if that never changes. The version did change in each of five ways of pausing a tiny guest without a kernel.
+**No test pauses a real guest of KVM that runs emberfs.** Case C5e puts a file in place of the records, and fails if that never changes. The version did change in each of five ways of pausing a tiny guest without a kernel.
 We tried to boot Linux 7.2 under QEMU for a real pause, but our machines' nested KVM emulates a guest's kernel code, and stopped at an instruction that it lacks.
 The benchmark's runs used this machine's real records. Two others have read this code, but have not run it under faults, since the audit cannot move the records. The simulator does, with clocks that stop, and finds stale reads once its nodes ignore the count.
+
+## A real pause, under emulation
+
+Case C5f boots Debian's Linux 6.12 in QEMU, without KVM, and makes it the primary. QEMU stops it, clocks and all, until another node has taken over and changed the files. It wakes cut off.
+Then 24 processes each make one call and try to tell the result: eight kinds of call, through the mount, the library and `--defer`. These are single runs.
+
+| the guest's setting | old answers that were told | killed in debt |
+| --- | --- | --- |
+| the default | none | 7 of 8. The other 17 got `EIO`. |
+| `detect_pauses` (case C5g) | none | the same |
+| falsely, `clock_runs_through_pauses` | 10 | 1 |
+
+So debts hold through a real pause, and the last row shows that the pause was one that matters. The second row shows only that a node without KVM ignores `detect_pauses`, as its `doctor` says.
+`ACCEL=kvm testing/reproductions/run target/release C5g` would test the count itself, and has not been run.
+
+In two further runs the guest handed its volumes over before the pause, which the case reports as a miss. It had a share of four busy cores, and we did not keep its reason.

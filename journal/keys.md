@@ -70,3 +70,18 @@ through nine reloads and six restarts of etcd's members. No call failed, and the
 
 To see that the tests can fail, we switched off six things in turn, and a test failed each time: closing open connections,
 refusing new ones, storing the list, writing it back, reading it while the watch is broken, and deleting etcd's users.
+
+## A revocation without a restart of etcd
+
+Retiring a server took a restart of every member of etcd, since 3.4 lets a certificate without a user write inside a nested transaction.
+We had assumed that etcd reads its `--client-crl-file` only as it starts. It reads it at each handshake. But a connection that is already open keeps writing, so copying the file is not enough.
+
+| option | verdict |
+| --- | --- |
+| Let `node forget` succeed once the user is deleted | The node keeps its access. |
+| Have the forgotten node destroy its key | A dead server cannot, and a stolen one will not. |
+| Passwords in place of certificates | Each takeover would begin with a login. |
+| **Copy the list, and end the members' client connections with `ss --kill`** | Chosen. No member stops, and the nodes reconnect. |
+
+`ss` can fail silently, so `examples/etcd/disconnect.sh` compares the connections before and after, and restarts etcd if one is left.
+`keys revoke` can only see that new connections are refused. So it also succeeds if the file was copied without that script, as it always did.

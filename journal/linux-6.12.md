@@ -55,6 +55,8 @@ Dovecot's deliveries a second, with two clients under the library, alternately. 
 | with `PIDFD_GET_INFO` | 209 | 164 | 164 |
 | without | 168 | 137 | 135 |
 
+A later trial hid only that call, with the release build and four clients on tmpfs: 336, 323 and 456 with it, and 306, 388 and 338 without. The means differ by 7%, which is less than the noise.
+
 `scripts/with-oldest-kernel` boots Debian's 6.12.124. We had only QEMU's emulation, on that same busy machine.
 
 | on the real kernel | result |
@@ -64,7 +66,19 @@ Dovecot's deliveries a second, with two clients under the library, alternately. 
 | `emberfs check`, on three emulated cores in real time | **No verdict.** Nothing was lost or misread in 587 calls. But 14 took over 5 s, 84 failed far from any fault, and the run broke off before reading everything back. We blame the emulation, and have not shown that. |
 | The same with a clock that counts instructions | It took minutes for each second, and was stopped after three faults. |
 
-**So the promises are unchecked on the real 6.12.** Run the script with `ACCEL=kvm` on a machine where that works.
+## A slower clock
+
+Counting instructions confines QEMU to one thread. The script now lets all processors run, and tells the guest that the host's counter ticks ten times as fast as it does.
+The guest's time then passes ten times slower, so emulated programs can keep their time limits. That needs idle cores.
+
+| on the real kernel | result |
+| --- | --- |
+| `emberfs check` with a kill, a freeze, a power loss, an empty disk, a cut and moves: three cores, ten times slower | **Every promise held**, in 8,148 calls. The longest wait was 4.2 s. |
+| Two more runs, nine times slower: an old disk, a blackout, a deaf and a mute node; a slow and a hung disk, a cut link and damaged journals | Every promise held, in 6,316 and 14,551 calls. |
+| All kinds of fault, with about half a core, eight times slower | The guest's load was 28, and the run broke off in a move. One call took 7.3 s, and four failed far from any fault. Nothing was lost or misread in 644 calls. |
+| The library's tests | 185 of 285 passed. Two of those had first failed with the real clock on starved cores. One failed, and was not run again: it mounts on `/mnt`, which the guest then lacked. The other 99 did not finish in the time that we had, among them most of the heavy ones. |
+
+The other eight kinds of fault are unchecked on the real 6.12. Run the script with `ACCEL=kvm` on a machine where that works.
 
 ## The attack
 

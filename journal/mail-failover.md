@@ -74,6 +74,15 @@ That resets hardly more sessions in vain. TCP resends after 1.4 s and then not u
 We had suspected the nodes' polling, but it makes no difference. **So the target of 6 s is still missed with 600 clients on four cores**, by about a second. Over half of that work is Dovecot's, mostly the start of a process for each login.
 Spare `imap` processes would not help, since the master replaces each as it is taken.
 
+**With enough cores the target is met.** The release programs then ran the same case on a machine that other work was using too:
+
+| cores for all servers and clients | the first was served, s | half | the last | processor seconds |
+| --- | --- | --- | --- | --- |
+| 4, one run | 3.0 | 4.7 | 6.6 | 17 |
+| 32, three runs | 3.0; 3.0; 3.0 | 3.3; 3.3; 3.2 | 3.4; 3.4; 3.4 | 14 to 15 |
+
+So the takeover takes 3 s, and the rest is about 25 ms of processor time for each client, divided by the cores that are free. The nodes use under a third of that.
+
 ## What went wrong on the way
 
 - The first watcher sent its question and then read. On a fast link it got the answer at once, and so found none in the next round. It then took its own Dovecot for silent, and stopped counting: recovery took up to 6.8 s.

@@ -89,10 +89,10 @@ corruption. None of the five changes excuses a lost or damaged letter. But:
 | A rebuild and a second copy in an interrupted mdbox | **No: for mdbox, "once" is not met.** Eight drills stored 1 to 3 letters twice. The number of such letters is not bounded. It also excused a `Log synchronization error` there, which now fails. | 57 rounds of SIGKILL: 20 marks, 82 letters twice, none of 2,848 lost |
 | Selecting twice | As strict on what is stored. It would hide a stale answer that is given only once, in mdbox too, where there is no need. `emberfs check` looks for those. | Not repeated |
 | Making the inboxes first | Every check is the same, but the workload is easier: no drill races to make an inbox. | Not repeated |
-| Crashes on the lost node | Yes. The issue does not forbid them, and their mail is still counted. It would hide a crash there that the library caused. | With `EIO` injected, LMTP crashes at the same instruction of `libdovecot-storage`, on the same address |
+| Crashes on the lost node | Yes. The target does not forbid them, and their mail is still counted. It would hide a crash there that the library caused. | With `EIO` injected, LMTP crashes at the same instruction of `libdovecot-storage`, on the same address |
 | A half-written message as a mark | **No:** Dovecot logs `Corrupted dbox file`, and the demo still says "no index corruption". The line excuses itself, so bad bytes of ours past the last accepted message would pass. | SIGKILL after a write to the mail file: that line 53 times, 68 letters twice, none of 877 lost |
 
-So the issue's words hold for Maildir. For mdbox they do not, here or on a local disk.
+So the target is met for Maildir. For mdbox it is not, here or on a local disk.
 
 One more thing passes the drill. In three runs a worker on the lost node logged `Expunged message
 reappeared`, and gave a message a new UID. In the one that I read, its write to the index had just

@@ -138,3 +138,67 @@ Backups are in [journal/backups.md](backups.md), takeovers in [journal/takeover-
   round trip to the node ([journal/process-cache.md](process-cache.md)).
 - **The cache in the process does not speed up deliveries on a node that is not the primary.** They run at under half
   the primary's rate, because every change there waits for a commit.
+
+## The tables published before release 0.6.0
+
+These are of later commits than the rest of this page, and name them. [Release 0.6.0](figures-of-0.6.md) repeated all but the loops at nice 19 and the burst.
+
+### A server's load
+
+    scripts/scorecard target/release [--loaded 1]
+
+A loaded node makes 3,100 small fsynced writes and 1,900 reads a second among other calls, in open loop, over 32 volumes. Times are a write and fsync's, in ms, from when it was due.
+Dovecot has 8 clients and today's example.
+
+| | release 0.5.0 | f7d115b8 | ext4 beside f7d115b8 | target |
+| --- | --- | --- | --- | --- |
+| every node loaded, p99: journals on disk | 17, 32, 12 | 3.9, 3.1, **5.0** | 5.7, 3.8, 3.9 | ext4's |
+| its worst second | 45, 83, 47 | 10, 5.8, 12 | 7.6, 5.2, 4.6 | 3 times the p99 |
+| p99 on tmpfs | 6.2, 19, 16 | **0.72, 0.77, 0.81** | | 0.4 |
+| nodes 1 ms apart | 32, 40, 19 | **2.2, 2.2, 2.3** | | 1.4 |
+| cores, on tmpfs | 4.9, 4.6, 4.5 | **2.7, 2.8, 3.2** | | 2.2 |
+| one node loaded, p99: on disk | 3.3, 2.6, 2.9 | 1.7, 1.9, 2.0 | 1.6, 1.5, 1.3 | |
+| on tmpfs | 0.75, 0.63, 0.69 | 0.46, 0.46, 0.40 | | |
+| at twice the load | 2.1, 1.3, 1.3 | 0.71, 0.64, 0.81 | | |
+| cores, on tmpfs | 4.3, 4.2, 4.2 | 2.2, 2.2, 2.2 | | |
+| Dovecot's deliveries a second: on disk | 935, 1,054, 1,034 | **1,272, 1,340, 1,400** | 1,694, 1,535, 1,637 | 1.2 times ext4's |
+| on tmpfs | 1,551, 1,623, 1,670 | **2,063, 2,073, 2,063** | | 1.5 of ext4 |
+
+With every node loaded, the host was busier during the runs of 0.5.0, which has had 5.6, 0.89 and 4.9 ms on quieter ones. A busy host took f7d115b8 to 21, 2.0 and 5.7.
+
+[The one disk that three journals share](disk-tail.md) accounts for most of the tail on disk, and [checkpoints](checkpoint-tail.md) for some more.
+These stores are new. With 15 million files on tmpfs and one node loaded, 54397479 has 0.39 to 0.43 ms, and **0.54 to 0.61** [beside backups](backup-tail.md). The journal has [more rows](scorecards.md), and shows [where the time goes](where-the-time-goes.md#the-slowest-fsyncs-stage-by-stage).
+
+#### Beside ext4 with a journal
+
+    scripts/with-ext4 scripts/scorecard target/release --only local,disk,server,dovecot
+
+The baseline and all three nodes use the same ext4 on a loop device, which slows both. The server's runs last 5 s.
+
+| | ab1b4b2d | ext4 with a journal |
+| --- | --- | --- |
+| write + fsync, p99 in ms | 4.1, 4.1, 3.6 | 6.9, 9.7, 6.5 |
+| its median | 0.79, 0.76, 0.69 | 1.9, 2.3, 1.9 |
+| Dovecot's deliveries a second | 1,282, 1,281, 1,490 | 861, 741, 868 |
+
+#### Beside other processes
+
+| p99 in ms, with journals on tmpfs | commit | measured | target |
+| --- | --- | --- | --- |
+| the server's load on a quiet host (`--only tmpfs,server --seconds 10`) | 495c22b1 | 0.47, 0.47, 0.43 | 0.5 |
+| beside 10,000 processes that poll each second (`--idle 10000`) | 495c22b1 | **0.99, 0.71, 0.69** | 1.2 times that |
+| 1,667 deliveries a second beside a loop at nice 19 on every core | 36bca77a | **1.7, 2.6, 2.1** | 1 |
+
+Those 10,000 processes cost the node a tenth of a core and 26 KiB each, and a reload beside them stalls mail for 0.75 to 0.87 s ([method](polls-without-the-node.md)).
+
+### A burst
+
+    scripts/compare --seconds 60 --dir /dev/shm burst,mailboxes=8192,volumes=32,burst-kb=0,burst-processes=40,burst-live=1000
+
+One node takes small deliveries for a minute, all on tmpfs, while old ones are expunged. These are two runs of ab1b4b2d.
+
+| | measured | target |
+| --- | --- | --- |
+| the burst, MB/s | 400, 400 | 400 |
+| mail beside it: p99 in ms, from each call's start | **1.03, 1.04** | 1 |
+| the p99 of its worst second, from when each call was due | 2.1, 2.1 | 5 |

@@ -103,7 +103,7 @@ No variant kept the p99 within 1.2 times, and neither did the floor of 32 MB/s, 
 | Allow 0.5 ms, up to 600 MB/s | Chosen. With a usual p99 of 2.5 ms or more, as between sites, that allows nothing new. Ageing keeps the strict rule. |
 
 A rebuild doubles its rate four times a second, until it reaches that rate or does clear harm. A p99 that is too high costs a fifth of the rate, and halves it only if the p98 is too high as well.
-[scale.md](../docs/scale.md#rebuilds) has two quiet runs of all this together. On a busy host, at `opt-level` 2, a rebuild made 527 MB/s and raised the p99 from about 0.7 to 1.56 ms. On a much busier one it made 38 MB/s.
+[The figures](scale-figures.md#rebuilds-on-one-machine) have two quiet runs of all this together. On a busy host, at `opt-level` 2, a rebuild made 527 MB/s and raised the p99 from about 0.7 to 1.56 ms. On a much busier one it made 38 MB/s.
 
 Still open:
 

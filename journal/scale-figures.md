@@ -1,6 +1,6 @@
 # Figures at scale, up to release 0.4
 
-[scale.md](../docs/scale.md) summarizes these runs. They are of commits before release 0.3, except those for sites and packs, which came before 0.4.
+[scale.md](../docs/scale.md) summarizes these runs. They are of commits before release 0.3, except those for sites, packs and rebuilds, which came before 0.4.
 Times on separate virtual machines include a tunnel with a round trip of 1 to 2 ms. Times on one busy machine are upper bounds. [Experiments at scale](scale-experiments.md) has the earlier runs, with what went wrong in each.
 
 ## 120 machines lose a rack
@@ -117,6 +117,22 @@ A node had 100,800 files of 4 KB in 24 volumes, and twelve slow disks on tmpfs. 
 | `status`; `disk list` | 17 ms; 12 ms | 17 ms; 17 ms |
 | `fsck` of one volume | 0.27 s | 0.38 s |
 | `disk clean` | | 2.5 s |
+
+## Rebuilds on one machine
+
+    scripts/rebuild /dev/shm/rebuild --mb 3000 --seconds 5
+
+These are two runs, on 32 idle processors, with four nodes on tmpfs and 1,667 writes a second. The targets are 500 MB/s for a rebuild, and a p99 within 1.2 times.
+
+| | a rebuild | a move to slow disks | four backups |
+| --- | --- | --- | --- |
+| MB/s in the first 5 s | **463, 428** | 147, 147 | 512, 511 |
+| mail's p99 at rest just before, ms | 0.41, 0.32 | 0.36, 0.44 | 0.38, 0.37 |
+| its p99 meanwhile | **0.53, 0.45** | **0.46**, 0.41 | 0.37, **0.55** |
+
+With a p99 of over 1 ms at rest, a rebuild stayed at 38 MB/s.
+Keeping all other processes and threads off that quarter [removes most of the delay](rebuilds.md#a-yield-is-not-a-sleep).
+A returning replica [receives only what has changed](catching-up.md#results).
 
 ## A rebuild on 48 machines
 

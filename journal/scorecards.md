@@ -232,7 +232,7 @@ The first version, 2b13ec6, made 3,570, 3,120 and 3,500 such appends a second on
 
 ## Cheaper calls and polite polling (f7d115b8)
 
-[The manual](../docs/performance.md#a-servers-load) has the main rows, beside release 0.5.0. Both had f7d115b8's load, for 5 s. The release's cluster was made by a later `emberfs dev`, at version 4, since its own has no relay.
+[Its published table](performance-figures.md#the-tables-published-before-release-060) has the main rows, beside release 0.5.0. Both had f7d115b8's load, for 5 s. The release's cluster was made by a later `emberfs dev`, at version 4, since its own has no relay.
 With every node loaded, our processors waited for the host's for 27, 22 and 14 s in the runs of 0.5.0, and for 3, 1 and 5 s in those of f7d115b8. **That flatters the new build**: 0.5.0 did several times better in the section on e9710a76.
 With one node loaded they waited for 4.5, 1.2 and 0.9 s, and for under 0.5. Times are in ms.
 

@@ -51,3 +51,17 @@ Single runs of a build without LTO, on a busy machine.
 | BJ4b: at 400 ms, on disks that were quick until the primary died | it fails | it fails |
 
 `lease_term.rs` among the engine's directed tests has round trips up to 300 ms. A term cannot foresee a disk that has not yet been slow, so BJ4 stays open for that, and for flushes of over about 450 ms.
+
+## Why a shorter term does not close BJ4
+
+We traced one takeover of two volumes at flushes of 500 ms, with the term of 2 s. Volumes share a journal, and a record that comes just after a flush has begun waits for two.
+
+| seconds after the death | |
+| --- | --- |
+| 1.2 | Both volumes' seals are written, 1 ms apart. |
+| 1.8; 2.2 | The first is won, when the promise expires. The second's seal has needed another flush. |
+| 2.7; 3.2 | Their no-op records are committed, each behind the other volume's flush. |
+| 4.6 | The old session's end and the `mkdir` are not both committed, and the call fails. |
+
+So a takeover and a call need about seven flushes, and not four. With a term of 1 s, one run each, the call took 4.5 s at 500 ms, and failed at 600 and 700.
+Ending the old session only with the first change would save a flush for a call that begins with a lookup. But an `fsync` must first learn what that session lost, and on a busy journal the two records share a flush anyway. We did not build it.

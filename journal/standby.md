@@ -66,9 +66,19 @@ Nearly all of that is probably the index, of which a table is read whole once 16
 
 Two runs of 70 s, with 30 faults aimed at the steps of either cluster and at the store, compared a `whole` volume with its restore 32 times, and found no difference. `promote` was killed four times in each, and then took 9 and 13 s.
 
+Case GS4 has a server's 32 volumes. It ran twice with the release build, at a tenth of a server's load. Both clusters and SeaweedFS shared three cores with tests, at a load average of about 150.
+
+| interval | the longest gap between backups | the lag | after `promote` began |
+| --- | --- | --- | --- |
+| 30 s | 70 s | at most 75 s, which misses two intervals | it ended after 118 s, and Dovecot then took 3 s |
+| 300 s | 344 s | 272 and 504 s in two samples | writable after 10 s, and Dovecot had served each volume after 14 s |
+
+The second run's load had not ended in time, so its last steps were run by hand, and its greatest lag and its p99 were not recorded. The first run's p99 was 5 to 47 ms even without backups, so it shows nothing.
+The 118 s were not traced. But the second `promote` was still restoring the files that may have been moved when mail already flowed. That search reads each volume's whole index, one after the other,
+which is 9 s for five million files. So the command now says when the mail software can start.
+
 ## What is left
 
+- Nothing shows the lag at a server's full load with 32 volumes, or mail's p99 beside a standby.
 - The follower of a volume plans all the volumes below it whenever one has a new backup. For the root volume of a large fleet that is every manifest, and it was not run.
-- A backup that lacks damaged data stops its volume. Applying the rest, and keeping the old file, would be better.
 - A promoted cluster's first backups upload everything, since its inodes have other numbers.
-- A new volume needs three nodes up, so a promotion that must make one with fewer needs `--as-is`.

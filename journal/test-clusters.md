@@ -55,3 +55,18 @@ Tests on clusters mostly wait for leases to run out, and the simulator and the m
 The scheduler's idle class was tried first, and on a busy machine it had not compiled them after eight
 minutes. No test has changed, and the gain has not been measured on an idle machine. More clusters at once would
 gain more on two cores, but would change the load under which the fault tests must meet their limits.
+
+## One rig for the scripted cases
+
+Each check had brought its own rig, so 139 cases bypassed `rigs/rig.py`. We first meant to put them all on its defaults. But those differ in ways that a case depends on:
+
+| the old rigs | the shared one | what we did |
+| --- | --- | --- |
+| 71 cases ran on the scratch disk | a tmpfs, where a node never flushes | `on_disk` |
+| a wait paused 20, 100 or 200 ms, and some repeat `accept-loss` | 50 ms | `poll` |
+| 400 or 600 s for a case | 175 s | `limit` |
+
+So the rig gained three options, and each case kept its values. Its set-up now also waits for `status --cluster`, and a fault passes through a shell. An independent reader compared the cases before and after.
+The 130 that CI runs then behaved as their states say, in one run. M8a and M8b are `timed`, so nobody had seen that they could no longer start.
+
+`scripts/audit` is still not a driver of `testing/audit`. That needs separate machines to test.

@@ -36,6 +36,16 @@ at a time, and the two listings must be equal before the switch.
 The guide first sent every user to `mail1`, through the mount. `scripts/moving-in` showed that this moves 74 messages a second
 where that node is not the primary, against 530 on the primary with the library. So `sync_user` now looks the primary up.
 
+## How fast mail moves in
+
+| messages of 20 KB a second, into | one user at a time | eight at a time |
+| --- | --- | --- |
+| the volume's primary, with the library | 530 (10 MB/s) | 2,069 (41 MB/s) |
+| another node, through the mount | 74 | 414 |
+| a local disk, for comparison | 839 | 3,926 |
+
+These are single runs of `scripts/moving-in`, into one volume, with everything on one disk and 16 processors, and a pipe in place of ssh.
+
 ## The guides under real systemd
 
 We followed the guides by hand with the package, in six Debian 12 containers with systemd, OpenSSH, three members of etcd with TLS,

@@ -50,7 +50,7 @@ A node at rest used half a core, in its polling loop.
 
 ## 249 servers, with the mirror and the commit lane
 
-The target has 1,200 servers. We could have 2,048 cores, so this is **249 servers of eight cores**, in three sites, with 7,968 volumes and up to 32 peers each. Creating the volumes from every server took about a minute.
+The target has 1,200 servers. We had about 2,000 cores, so this is **249 servers of eight cores**, in three sites, with 7,968 volumes and up to 32 peers each. Creating the volumes from every server took about a minute.
 It is a release build with the mirror, the commit lane, brief leases and stragglers, and an old profile. It lacks two later cuts for small machines: the completion thread, and the end of polling at rest.
 Each column is one run of 10 s. A cell has the median server, the 90th percentile and the last.
 
@@ -127,9 +127,47 @@ It is not that a commit takes more than one. The typical `fsync` takes 1.2 ms. R
 3. **A process's own large delivery**, which takes 11 to 12 ms for each MB at that distance. Its next write is then late.
 4. **Recalls of read leases.** They are our reading of the 0.2 to 0.3 ms in `write`, which would be a round trip for a fifth of the slowest writes. Leases become [brief](brief-leases.md) in a volume only after its first recall, so a short run meets many. Making a whole shard wary at once is untried.
 
+## The slowest fsyncs, stage by stage
+
+[A trial build](stamps.patch) of 54397479 stamps each call in the caller, each turn of an engine thread, each record and acknowledgement on both nodes, and each packet in the relay. Its `trial/run.py` follows every slow write through those stamps.
+The build is optimized, but has no profile and no link-time optimization. So every node got 80% of a server's load, at which its turns took 1.7 to 1.9 cores, as a release's do at the whole load.
+
+Cells are mean µs, of the typical write and then of the slowest 2%. Each column is one run of 10 s, from which the host stole at most 0.02 cores. Only the largest stages were printed, so the sums are a little short.
+
+| | tmpfs | tmpfs again | 1 ms apart | 1 ms apart again |
+| --- | --- | --- | --- | --- |
+| p50; p99 | 300; 791 | 305; 874 | 1,370; 2,055 | 1,368; 2,074 |
+| **behind other shards' turns**: on the primary, the replica, and the primary again | 29; **281** | 29; **304** | 47; **362** | 44; **362** |
+| **behind its own shard's earlier turns** | 55; **153** | 58; **197** | 58; **214** | 62; **226** |
+| the three turns that carry it, with the journal and the answer | 90; 244 | 89; 292 | 92; 226 | 90; 191 |
+| the caller waits for its timer or a processor | 75; 282 | 73; 258 | 95; 332 | 98; 250 |
+| behind the process's own earlier call, mostly a large delivery | 0; 107 | 0; 79 | 0; 114 | 0; 97 |
+| in `write`, which includes recalls of leases | 21; 43 | 21; 49 | 26; 111 | 21; 92 |
+| on the wire or in the relay, beyond the set distance | 23; 8 | 22; 11 | 32; 20 | 57; 187 |
+
+**A commit takes one round trip, and the relay is seldom late.** It delivered 19 to 24 µs after a packet was due, and 104 to 226 at the p99. A second had three to six recalls beside 7,400 writes.
+The tail at a distance is the tail of tmpfs, plus about 0.3 ms.
+
+**Over half of the excess is queueing for an engine thread,** which a commit needs three times. We printed every thread's turns during 42 such waits. In nearly all, every thread was busy, with turns two to four times their usual length.
+So covering works, and what is left is the work for each call. Sending is 17% of it, the engine's own `turn` 11%, and the journal 3%.
+
+**On a busy host the callers decide it.** With a core stolen, over half of the slowest had waited for a processor, mostly behind other callers. With ten stolen, waking callers took a fifth of the engine's time, and the nodes fell behind.
+
+These switches took turns at random within each run. Cells are p99s in µs, without the switch and with it.
+
+| tried | tmpfs | 1 ms apart | |
+| --- | --- | --- | --- |
+| A polite engine thread also yields after a pass that had work. | 899, 791, 874; 979, 758, 890 | 2,055, 2,074; 2,072, 1,903 | no gain |
+| Engine threads keep to the upper half of the processors, since the kernel packs callers onto the lower. | the same; 1,027, 875, 951 | the same; 1,857, 2,159 | no gain |
+| They keep to the lower half. | the same; 1,541, 1,262, 1,172 | | worse |
+| The relay yields when it is idle. | | the same; 2,173, 1,991 | no gain |
+| A large message's shares are 100 µs apart, and not 400. | | 3,807, 3,266; 3,586, 4,354, on a busy host | Its delivery still took 7 ms, since only four shares may be uncommitted. |
+| A thread spins for 3 ms on the journal's lock, and not 50 µs. | 2,971; 2,880, on a busy host | | We had suspected that lock, since all threads are slow at once. Waiting for it is 0.5% of the turns' time. |
+| The completion threads wake every caller, at 110% of the load. | 3,374, 1,530, 1,474; 3,525, 1,300, 3,550 | | No gain, nor on disk: 2,824, 2,238, 3,443; 3,075, 3,169, 2,679. We did not catch a host that stole several cores. |
+
 ## What stands in the way now
 
-- **On tmpfs:** callers that the kernel packs onto few processors, and turns of the engine in which no function stands out.
+- **On tmpfs and at a distance:** turns of the engine in which no function stands out, and then callers that the kernel packs onto few processors.
 - **On disk:** three journals on one virtual disk. The floor's own p99 is 1.8 ms. [Changes to the flusher's scheduling](trailing-replicas.md#other-trials-on-the-way) gained nothing.
 - **A burst fills the journal to over half**, since a server also journals for two others. Large writers are then paced. That did not decide the tail here, but it may on a slower disk.
-- **Background work.** With two million files on tmpfs, at `opt-level = 2`, the p99 was 0.69 ms, then 1.5 beside full backups, and 0.87 after them, in one run. The target is 1.3 times. RocksDB's layout is unchanged, and no run had 50 million files.
+- **Background work.** With two million files on tmpfs, at `opt-level = 2`, the p99 was 0.69 ms, then 1.5 beside full backups, and 0.87 after them, in one run. [Backups now cost less](backup-tail.md). RocksDB's layout is unchanged.

@@ -6,6 +6,7 @@ connections to each other, IMAP's first. EMBERFS_NODE and EMBERFS_HOSTS are as f
 It keeps one IMAP connection to each server, without logging in, and sends a NOOP twice a second. A server that
 does not answer is listed in the file emberfs-down in Dovecot's base_dir, and its users are then served here.
 A server that has lost its power resets no connection, so this resets them with `ss`, and the clients reconnect.
+A live kernel ignores new connections too while Dovecot's queue is full, so a silent server is first pinged.
 
 Silence is counted in rounds, and only while this server's own Dovecot answers. So neither a pause of this machine
 nor a wrong port makes the others look dead.
@@ -28,8 +29,8 @@ from pathlib import Path
 ROUND_MS = 500
 # After this many rounds without an answer, a server gets no new connections.
 DOWN_AFTER = 4
-# Its connections are ended once its kernel has acknowledged nothing for this long. The map then names its volumes' next
-# primaries, so its clients log in during the last second of the takeover.
+# Its connections are ended once its kernel has acknowledged nothing and answered no ping for this long. The map then names
+# its volumes' next primaries, so its clients log in during the last second of the takeover.
 DEAD_AFTER = 4
 # Or once its Dovecot has been silent for this long. One that is only busy must not lose its clients.
 HUNG_AFTER = 30
@@ -43,12 +44,38 @@ DOWN_FILE = Path("emberfs-down")
 # A service reports to Dovecot's master through this descriptor, which the master closes at a stop or a reload.
 MASTER = 5
 
+# For each address family: ICMP's number, an echo request, and the type of its reply. IPv6 fills in the checksum.
+ECHOES = {
+    socket.AF_INET: (socket.IPPROTO_ICMP, struct.pack("!BBHI", 8, 0, 0xF7FF, 0), 0),
+    socket.AF_INET6: (socket.IPPROTO_ICMPV6, struct.pack("!BBHI", 128, 0, 0, 0), 129),
+}
+
+
+class Ping:
+    def __init__(self, family: socket.AddressFamily, address: str) -> None:
+        protocol, request, self.reply_type = ECHOES[family]
+        self.link = socket.socket(family, socket.SOCK_RAW | socket.SOCK_NONBLOCK, protocol)
+        self.link.connect((address, 0))
+        self.link.send(request)
+
+    def was_answered(self) -> bool:
+        with self.link, contextlib.suppress(OSError):
+            while packet := self.link.recv(256):
+                # Only IPv4 passes its header on.
+                header = (packet[0] & 15) * 4 if self.link.family == socket.AF_INET else 0
+                if packet[header] == self.reply_type:
+                    return True
+        return False
+
 
 class Server:
     def __init__(self, address: str, port: int) -> None:
         self.address, self.port = address, port
         # Rounds without an answer, without an acknowledgement, and with neither an answer nor a refusal.
         self.unanswered = self.unacknowledged = self.ignored = 0
+        # Rounds with neither an acknowledgement nor the answer to a ping.
+        self.lifeless = 0
+        self.ping: Ping | None = None
         self.link = self.connect()
 
     def connect(self) -> socket.socket:
@@ -85,6 +112,15 @@ class Server:
         # TCP backs off, and would find a server that has returned only minutes later.
         if self.unacknowledged > ENDING_ROUNDS + DEAD_AFTER and self.unacknowledged % 4 == 0:
             self.reconnect()
+        self.look_for_life(counts_silence)
+
+    def look_for_life(self, counts_silence: bool) -> None:
+        ping, self.ping = self.ping, None
+        is_alive = (ping and ping.was_answered()) or self.unacknowledged == 0
+        self.lifeless = 0 if is_alive else self.lifeless + counts_silence
+        if self.unacknowledged and self.lifeless < DEAD_AFTER + ENDING_ROUNDS:
+            with contextlib.suppress(OSError):
+                self.ping = Ping(self.link.family, self.address)
 
     def take_answer(self) -> None:
         with contextlib.suppress(BlockingIOError):
@@ -152,7 +188,7 @@ def watch(ports: list[int], master: "select.poll") -> None:
         if now_down != down:
             publish(down := now_down)
         if own.unanswered == 0:
-            dead = [it for it in others if 0 <= it.unacknowledged - DEAD_AFTER < ENDING_ROUNDS]
+            dead = [it for it in others if 0 <= it.lifeless - DEAD_AFTER < ENDING_ROUNDS]
             end_connections(dead, ports, ["dport", "sport"])
             # Its machine lives, so a mail server or a balancer there keeps its connections to this one.
             hung = [it for it in others if 0 <= it.ignored - HUNG_AFTER < ENDING_ROUNDS]

@@ -18,7 +18,7 @@ In the last eighth that open files may take, a user may have only as many slots 
 
 ## Test
 
-The cases AF4a, AF4b and AF5.
+The cases AF4 and AF5.
 
 ## Cost
 

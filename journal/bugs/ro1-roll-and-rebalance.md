@@ -8,3 +8,7 @@
 | Beside a paused node, `rebalance` moved copies onto the fullest disks. | A volume whose primary had not answered counted as empty. | It waits up to 20 s for every volume to be served, and then refuses. |
 
 Case RO1 has the first three. [Balance](../balance.md#a-second-rebalance) has why a second `rebalance` could move more.
+
+## RO2: a cordon that is set during a roll
+
+`roll` read the members once, at its start. So it took a cordon that an operator set later for its own, and lifted it. It now reads them again at each step. Case RO1 sets its cordon during the roll, and failed before.

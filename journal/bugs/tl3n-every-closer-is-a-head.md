@@ -30,7 +30,10 @@ Beyond 32,768 heads in a shard, or its user's share of the table, a head is kept
 - A child whose parent had exited before its close was an orphan without a mark. A closer that is an orphan, or whose parent is no head, now stays a member if it is younger than the lock. At first a mark counted as a parent, and seed 882 then freed an orphan as a later child of its told grandparent. So a process that was started under the lock, was sent it and closed it gets one needless error.
 - An ancestor that took a lock of its own hid the holder's mark. Its orphans have that mark in `RLIMIT_RSS`, and it is now read.
 
-What is left needs a mark that `su` does not reset and that needs no capability. A thread's timer slack is the only such number that we found. It has room for about 14 bits before it changes how programs sleep, so strangers would collide, and it would have to be set in every thread. We did not build it.
+What is left needs a mark that `su` does not reset and that needs no capability. A thread's timer slack is the only such number that we found. It has room for about 14 bits before it changes how programs sleep, so strangers would collide, and it would have to be set in every thread.
+
+We tried it by hand. It does survive `su`. But a process without `CAP_SYS_NICE` can neither set nor read another's, and it reads as 0 under a real-time policy. So it would trade one capability for another, mend only the trigger of `su`, and fence strangers that collide.
+The kernel's process events would name every parent, but only to a listener in the first pid, user and network namespaces, and not for a time in which no daemon ran. We built neither.
 
 ## TL3q: a reload swapped two locks' families
 

@@ -15,7 +15,7 @@ The shapes for other strangers sleep for 50 ms before they lock. The same sleep 
 ## What the attack on it found
 
 A reviewer ran 63 more families on the release programs. One shape escaped: an opener that still has the file when the lock passes on, and closes it while its node is cut off from the lock's volume (TL3s).
-Older openers escaped before this fix too. Those from the lock's own tick had been caught by the tie in three tries of six, and now never are. It is open. The likely fix is to keep a head as a member if it closes while the lock is in doubt.
+Older openers escaped before this fix too. Those from the lock's own tick had been caught by the tie in three tries of six, and now never are. [It has its own page](tl3s-a-sharer-that-leaves-late.md).
 
 Two audits of 80 s ran on that build, at a load average of 75. With a trusted clock, seed 9130007 passed. With an untrusted one, seed 9130008 lost nothing, but broke `available`:
 one writer on the bare mount got two errors on a healthy volume, across consecutive cuts. That resembles J15b, and was not traced.

@@ -16,8 +16,8 @@ It now does. If the kernel gives `ENOTDIR` for a call on a path that the library
 
 ## V25h: calls whose result shows nothing
 
-`access`, `chown`, `utimes`, `statfs` and their like succeeded on the placeholder. After such a call through the kernel, a process that has lazy files now walks the path again, with the signal mask of an upgrade, which uses up no fence's error.
-If that ends at a placeholder, the call is repeated with real descriptors, or gives `EIO` if the upgrade fails. No second walk follows `EIO`, so an outage is waited for once.
+`access`, `chown`, `utimes`, `statfs` and their like succeeded on the placeholder. Before such a call through the kernel, a process that has lazy files now walks the path, with the signal mask of an upgrade, which uses up no fence's error.
+If that ends at a placeholder, the call is made with real descriptors, or gives `EIO` if the upgrade fails. The walk first came after the call, [which gave it a new deadline](y13-upgrade-starts-a-new-deadline.md#the-rest).
 We did not build the earlier design, a walk with `RESOLVE_CACHED` before each call, since it would upgrade needlessly.
 
 A placeholder could also lead to a wrong file. It stood for `/proc/self/exe`, so `realpath` of such a link gave the program's own executable. It now stands for `/proc/self/ns/mnt`, whose text names no file.

@@ -26,7 +26,7 @@ The reviewer wrote none of the code, and read it at 197ef40a.
 
 ## What was run afterwards
 
-The maintainer then ran two of the prepared audits and one reproducer, on the release build of e9710a76. Each audit had ten cores, beside other tests.
+We then ran two of the prepared audits and one reproducer, on the release build of e9710a76. Each audit had ten cores, beside other tests.
 
 | run | calls | verdict |
 | --- | --- | --- |

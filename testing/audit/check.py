@@ -31,6 +31,8 @@ def load_tape(path):
     for line in filter(lambda line: "|" in line, lines):
         asked, answered = (half.split() for half in line.split("|"))
         ended, outcome, slowest = (int(answered[0]), answered[1], answered[2]) if answered else (NEVER, "killed", "-")
+        if (outcome, answered[3:]) == ("ENOMEM", ["in-open_by_handle_at"]):  # A handle's error in an outage is judged as any other call's.
+            outcome = "EIO"
         calls.append(Call(int(asked[0]), ended, asked[1], asked[2:], outcome, slowest, answered[3:], line))
     return head.split(), calls
 
@@ -660,6 +662,14 @@ def check(run):
             found.append(("heals", f"{who} {verb} {' '.join(args)}"))
         if verb == "backed-up" and not any(note[0] > t and note[1:3] == (who, "restored") for note in machines.faults.notes):
             found.append(("unproven", f"node {who} did not finish restoring {args[0]}"))
+        if verb == "map" and ("client",) in (note[2:] for note in machines.faults.notes if note[1] in args[1].split(",")):
+            found.append(("client", f"a client has a copy of {who}: {' '.join(args)}"))
+        if verb == "followed" and args[1] != "0":
+            found.append(("standby", f"+{(t - machines.start) / 1e6:06.2f} {' '.join(args)}"))
+        if verb == "following" and not any(note[2:4] == ("followed", "promoted") for note in machines.faults.notes):
+            found.append(("unproven", "the standby was not promoted"))
+        if verb == "handles" and not glob.glob(run + "/*.handle"):
+            found.append(("unproven", "no file had a handle"))
         if verb == "crowd" and args[0] != "0":
             found.append(("crowd", f"on node {who}, {' '.join(args[1:])}"))
         if verb == "sought" and args[1] != "0":
@@ -672,6 +682,7 @@ def check(run):
             found.append(("upgrade", f"{who} {verb} {' '.join(args)}"))
     found += [("unproven", f"no rebuild was under way at: {fault}") for fault in machines.faults.outside_rebuilds()]
     found += [("unseated", text) for text in machines.faults.unseated()]
+    results[0][1].update({"files opened by handles": len(glob.glob(run + "/*.handle")), "comparisons of the standby": sum(note[2] == "followed" for note in machines.faults.notes)})
     results[0][0].extend(found + mail.judge(run, results[0][1], machines.faults))
     return machines, results
 

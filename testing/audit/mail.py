@@ -19,6 +19,7 @@ now = lambda: time.time_ns() // 1000
 
 def configure(directory, format):
     overrides = "disable_plaintext_auth = no\nmail_max_userip_connections = 100\nservice imap-login {\n  service_count = 0\n}"
+    overrides += "\n!include one-commit.conf" if os.environ.get("ONE_COMMIT") else ""
     text = open(directory + "/site.conf.in").read().format(format=format, overrides=overrides, dir=directory, log="/dev/stderr", address="*",
         homes="/mnt/emberfs/mail%1u/homes", uid=NOBODY, gid=NOBODY, password="audit", imap=IMAP, lmtp=LMTP)
     open(directory + "/site.conf", "w").write(text)

@@ -86,9 +86,10 @@ serve_mail() {  # with the example settings, and under the library on all machin
 healthy() { for _ in $(seq $(($1 * 2))); do timeout 10 emberfs status --cluster --config "$CONFIG" >"$HOME/status" 2>&1 && return; sleep 0.5; done; false; }
 volumes() {  # Volume N is led by node N, with replicas on the next two, so that plans can aim.
     for v in $(seq "$VOLUMES"); do
-        local last=$(((v + 1) % 5 + 1))
+        local servers=$((5 - ${CLIENT:-0}))
+        local last=$(((v + 1) % servers + 1))
         [ -z "$SITES" ] || [ $last -gt 2 ] || last=3  # Otherwise two copies would share a site.
-        timeout 60 emberfs volume create --primary $(((v - 1) % 5 + 1)) --replicas $((v % 5 + 1)),$last $MOUNT/v$v || return
+        timeout 60 emberfs volume create --primary $(((v - 1) % servers + 1)) --replicas $((v % servers + 1)),$last $MOUNT/v$v || return
     done
     for v in ${MAIL:+1 2 3}; do
         timeout 60 emberfs volume create --primary $v --replicas $((v + 1)),$((v + 2)) $MOUNT/mail$v && mkdir -m 777 $MOUNT/mail$v/homes || return
@@ -136,6 +137,38 @@ erase() {  # Backs up a user of this volume, and erases them. Some SECONDS later
     (   mkdir -p "$list"/homes/{ada,bob} && echo mail | tee "$list"/homes/{ada,bob}/mail && emberfs backup run "${REPO[@]}" "$list" && sleep 1 && at=$(date -u +%FT%TZ) &&
             restores "$1" "ada, bob" && emberfs erase --yes "${REPO[@]}" "$list/homes/ada" && sleep "$2" && restores "$1" bob && [ "$(ls "$list/homes")" = bob ]
         note "$NODE erased v$1 $?") &
+}
+
+# ---- A standby, as in docs/standby.md: a second cluster of three nodes, on this machine's disk
+STANDBY=$DISK/standby
+standby_backup() { emberfs standby status --json $STANDBY/mnt/1 | python3 -c 'import json, sys; print(*(it["time"] for it in json.load(sys.stdin)["volumes"] if it["whole"] and it["path"] == sys.argv[1]))' "/v$1"; }
+compare_standby() {  # the volume's number, and when its newest backup began. The standby must soon have all that a restore of that gives, and no more.
+    local time
+    scan_backup "$1" "$2" "$HOME/restored"
+    for _ in $(seq 80); do
+        time=$(standby_backup "$1") && [ -n "$time" ] && [ "$(date -d "$time" +%s%6N)" -ge $(($2 - 1000)) ] &&
+            recorder scan $STANDBY/mnt/1 "v$1" >"$HOME/followed" && ! grep -q UNREADABLE "$HOME/followed" && break
+        time=; sleep 0.5
+    done
+    files() { sed -E '/ END-/d; s/ [0-9]+:([0-9]+)$/ \1/' "$1" | sort; }  # without their inodes' numbers
+    [ -n "$time" ] && diff <(files "$TAPES/$2-v$1.restored") <(files "$HOME/followed")
+    note "$NODE followed v$1 $? ${time:-never whole}"
+}
+keep_following() {  # Backs everything up, again and again, and kills a node of the standby as each backup arrives. At the end it promotes that.
+    note "$NODE following"
+    emberfs dev --dir $STANDBY --journal-mb 16 --cache-mb 32 --engine-threads 1 >"$HOME/standby.log" 2>&1 &
+    (   until grep -q ready: "$HOME/standby.log"; do sleep 0.2; done
+        [ -d $WORK/repo ] || { make_repo && emberfs standby follow $STANDBY/mnt/1 "${REPO[@]}"; } || exit
+        while [ "$EPOCHSECONDS" -lt "$(cat $WORK/until)" ]; do
+            local began=${EPOCHREALTIME/./} victim=$((RANDOM % 2 + 2))
+            timeout 60 emberfs backup run --recursive --quick "${REPO[@]}" $MOUNT || { sleep 1; continue; }
+            (sleep "$((RANDOM % 3)).$RANDOM"; emberfs dev kill $victim --dir $STANDBY; sleep 1; emberfs dev start $victim --dir $STANDBY) &
+            for v in $(seq "$VOLUMES"); do compare_standby "$v" "$began"; done
+            wait
+        done
+        timeout 60 emberfs standby promote $STANDBY/mnt/1 && echo mail | dd of=$STANDBY/mnt/1/v1/list/promoted conv=fsync status=none
+        note "$NODE followed promoted $?") &
+    holders+=" $!"
 }
 
 # ---- A node with an old map. `settle` tries to put a directory of its own where a volume has been made, and delivers there.

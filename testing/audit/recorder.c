@@ -146,9 +146,30 @@ static void done(long result) { must(result), end(0, ""); }
 
 // ---- Changes
 
+// With $HANDLES, root opens a file that keeps its name by the handle that the first machine to open it has left beside the tapes.
+static int open_file(const char *path, int flags) {
+    if (!setting("HANDLES") || geteuid() || flags & O_CREAT || !(strstr(path, "/log/") || strstr(path, "/cell/"))) return CALL(open, full(path), flags, 0644);
+    union { struct file_handle handle; char bytes[sizeof(struct file_handle) + MAX_HANDLE_SZ]; } h = {.handle.handle_bytes = MAX_HANDLE_SZ};
+    char name[512];
+    snprintf(name, sizeof name, "%s/%s.handle", tapes, path);
+    for (char *c = name + strlen(tapes) + 1; (c = strchr(c, '/'));) *c = '-';
+    int kept = open(name, O_RDONLY), is_known = kept >= 0 && read(kept, &h, sizeof h) == sizeof h, fd, mount_id;
+    if (kept >= 0) close(kept);
+    if (is_known) {
+        sprintf(name, "%s/v%d", root, atoi(path + 1));  // Opening the mount's top would need the root volume.
+        int top = CALL(open, name, O_RDONLY | O_DIRECTORY);
+        if (top < 0) return -1;
+        fd = CALL(open_by_handle_at, top, &h.handle, flags);
+        int error = errno;
+        return close(top), errno = error, fd;
+    }
+    if ((fd = CALL(open, full(path), flags)) >= 0 && !name_to_handle_at(fd, "", &h.handle, &mount_id, AT_EMPTY_PATH) && (kept = open(name, O_WRONLY | O_CREAT | O_EXCL, 0644)) >= 0)
+        if (write(kept, &h, sizeof h) != sizeof h || close(kept)) exit(2);
+    return fd;
+}
 static int open_taped(const char *path, int flags) {
     if (flags & O_CREAT) changes++, begin("create %s", path); else begin("open %s", path);
-    int fd = CALL(open, full(path), flags, 0644);
+    int fd = open_file(path, flags);
     return done(fd), fd;
 }
 // With `threaded`, each write and fsync is made by a thread of its own, which the first thread waits for.
@@ -635,7 +656,7 @@ static void look(Known *k) {
     struct stat st = {0};
     begin("read %s %u %u%s", path, k->notice.writer, k->notice.change, (char *[]){"", " sendfile", " splice"}[how]);
     if (mark) *mark = 0;
-    if (k->fd < 0) k->fd = CALL(open, full(path), O_RDONLY), k->end = -1;
+    if (k->fd < 0) k->fd = open_file(path, O_RDONLY), k->end = -1;
     int ready = k->fd >= 0 && !(log && (!how || k->end < 0) && CALL(fstat, k->fd, &st));
     off_t size = !log ? 0 : how && k->end >= 0 ? k->end : st.st_size, offset = size > 8192 ? (size - 8192) / SECTOR * SECTOR : 0;
     if (ready && mark) n = CALL(fgetxattr, k->fd, "user.mark", text + sprintf(text, "0 0 0 "), 64), errno = errno == ENODATA ? ENOENT : errno;
@@ -683,7 +704,7 @@ static void browser(void) {  // reads any part of a mailbox, and so what has age
     char text[4096];
     for (struct stat st; now() < until; usleep(pick(40000))) {
         sprintf(path, "v%d/log/%d", volume, pick(pick(2) ? 4 : LOGS)), begin("read %s 0 0", path);
-        long n = -1, offset = 0, fd = CALL(open, full(path), O_RDONLY);
+        long n = -1, offset = 0, fd = open_file(path, O_RDONLY);
         if (fd >= 0 && !CALL(fstat, fd, &st)) offset = pick(st.st_size / SECTOR + 1) * SECTOR, n = CALL(pread, fd, seen, WINDOW, offset);
         if (n < 0) end(errno, "");
         else {

@@ -251,6 +251,11 @@ MORE_MUTATIONS = [
     ("subscribe", "a confirmed subscription is undone", undo_subscription),
     ("hasty", "a write is confirmed within a round trip", confirm_at_once),
     ("unseated", "a lost server keeps its seats", lend_no_seat),
+    ("client", "a client has a copy", noted("5 client")),
+    ("standby", "a whole volume differs from its backup", noted("5 followed v1 1")),
+    ("unproven", "the standby is never promoted", noted("5 following")),
+    ("errors", "a mailbox's handle is stale", tape(r"(open v1/log/\d+ \| \d+) ok - $", r"\1 ESTALE - in-open_by_handle_at")),
+    ("available", "a handle fails without an outage", tape(r"(open v1/log/\d+ \| \d+) ok - $", r"\1 ENOMEM - in-open_by_handle_at")),
 ]
 
 

@@ -31,6 +31,8 @@ pub struct Notes {
     pub order: Option<Order>,
     /// After a promotion that took the repository over: the scheduled backups may follow another cluster's up to this date.
     pub succeeds_backups_until: Option<DateTime<Utc>>,
+    /// If a follower has made the volume: the root volume's `id` at that time. Its promotion covers this volume too.
+    pub made_under: Option<u64>,
 }
 
 /// An order to apply what is left, and then nothing more.
@@ -71,9 +73,14 @@ impl Notes {
         self.applied.whole?.backup
     }
 
-    /// Whether its files are those of that backup now.
-    pub fn is_whole(&self) -> bool {
+    /// Whether its files are those of that backup now, as far as the backup has them.
+    pub fn is_applied(&self) -> bool {
         self.backup().is_some() && self.applied.unfinished().is_none()
+    }
+
+    /// Whether the backup also has all of them.
+    pub fn is_whole(&self) -> bool {
+        self.is_applied() && self.applied.damage.is_none()
     }
 
     /// That backup's age.

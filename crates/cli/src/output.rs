@@ -11,20 +11,21 @@ use serde_json::{Value, json};
 use crate::show;
 
 const OPTION: &str = "json_lines";
-/// Their output is another program's, or is JSON or a script in any case.
-const EXEMPT: [&str; 8] =
-    ["dev", "demo", "bench", "check", "exec", "events", "completions", "manual"];
+/// Their output is another program's, or is a script or a manual.
+const EXEMPT: [&str; 7] = ["dev", "demo", "bench", "check", "exec", "completions", "manual"];
 
 static IS_JSON: AtomicBool = AtomicBool::new(false);
 
-/// Gives `--json` to each command at or below this one that lacks it.
-pub fn with_json_option(command: Command) -> Command {
-    if EXEMPT.contains(&command.get_name())
-        || command.get_arguments().any(|it| it.get_long() == Some("json"))
-    {
+/// Gives `--json` to each command below this one that lacks it.
+pub fn with_json_option(top: Command) -> Command {
+    top.mut_subcommands(|it| if EXEMPT.contains(&it.get_name()) { it } else { add_option(it) })
+}
+
+fn add_option(command: Command) -> Command {
+    if command.get_arguments().any(|it| it.get_long() == Some("json")) {
         command
     } else if command.has_subcommands() {
-        command.mut_subcommands(with_json_option)
+        command.mut_subcommands(add_option)
     } else {
         let option = Arg::new(OPTION).long("json").action(ArgAction::SetTrue);
         command.arg(option.help("Print each message as a line of JSON"))

@@ -2,8 +2,10 @@
 //!
 //! A reload or a reboot returns before the node has stopped, and `ok-to-stop` would then let the next one stop too.
 //! So a server counts as done only once it has a daemon that started after the command did, and that is healthy.
+//! A crash gives it such a daemon too, so after an order to reboot it must also be in another boot.
 
 use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -27,8 +29,10 @@ const POLL: Duration = Duration::from_secs(1);
 const GRACE: Duration = Duration::from_secs(10);
 /// The exit code of ssh if the connection fails or ends, as it does in a reboot.
 const DISCONNECTED: i32 = 255;
+const PRINT_BOOT_ID: &str = "sed 's/^/boot id /' /proc/sys/kernel/random/boot_id";
 
 #[derive(Args)]
+#[expect(clippy::struct_excessive_bools, reason = "they are flags")]
 pub struct Arguments {
     /// The directory that `emberfs init` made
     #[arg(long)]
@@ -48,6 +52,9 @@ pub struct Arguments {
     /// Go on if a restarted node is only degraded, as when its backups are overdue
     #[arg(long)]
     allow_degraded: bool,
+    /// The command reboots the server, so wait for that. This is implied if its last word is `reboot`
+    #[arg(long)]
+    reboots: bool,
     /// Show the order, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -111,8 +118,20 @@ impl Arguments {
     }
 
     /// This file exists while a roll has a node cordoned. So a later roll can tell that from an operator's cordon.
+    /// It holds the version that the cordon gives the node's entry.
     fn cordon_note(&self, member: &Member) -> PathBuf {
         self.dir.join(format!("roll-cordoned-{}", member.node))
+    }
+
+    /// Forgets a roll's cordon if an operator has lifted it, even to set another. Those are two changes of the entry.
+    fn discard_stale_note(&self, member: &Member) -> Result<()> {
+        let note = self.cordon_note(member);
+        let Ok(noted) = fs::read_to_string(&note) else { return Ok(()) };
+        let is_same = noted.parse().is_ok_and(|it: u32| member.version.abs_diff(it) < 2);
+        if !(member.is_cordoned && is_same) {
+            fs::remove_file(&note).with_context(|| format!("cannot remove {}", note.display()))?;
+        }
+        Ok(())
     }
 
     fn deadline(&self) -> Instant {
@@ -135,9 +154,16 @@ impl Arguments {
             format!("emberfs ok-to-stop {} --wait {}", numbers(step.iter()), self.wait);
         let work = || {
             self.must(step[0], &ok_to_stop)?;
-            for member in step.iter().filter(|it| self.cordon && !it.is_cordoned) {
+            // A roll can take hours, in which an operator may have cordoned the node.
+            let members = remote::members(&self.dir)?;
+            members.iter().try_for_each(|it| self.discard_stale_note(it))?;
+            let was_cordoned = |node| members.iter().any(|it| it.node == node && it.is_cordoned);
+            let in_step = members.iter().filter(|it| step.iter().any(|of| of.node == it.node));
+            for member in in_step.filter(|it| self.cordon && !it.is_cordoned) {
                 let note = self.cordon_note(member);
-                fs::write(&note, "").with_context(|| format!("cannot write {}", note.display()))?;
+                let version = (member.version + 1).to_string();
+                fs::write(&note, version)
+                    .with_context(|| format!("cannot write {}", note.display()))?;
                 self.must(member, &format!("emberfs node cordon {}", member.node))?;
             }
             if self.cordon {
@@ -152,7 +178,7 @@ impl Arguments {
                 if self.cordon_note(member).exists() {
                     self.must(member, &format!("emberfs node uncordon {}", member.node))?;
                     fs::remove_file(self.cordon_note(member))?;
-                } else if member.is_cordoned {
+                } else if was_cordoned(member.node) {
                     eprintln!("emberfs: node {} stays cordoned, as it was before", member.node);
                 }
             }
@@ -165,7 +191,11 @@ impl Arguments {
     }
 
     fn restart_one(&self, member: &Member) -> Result<()> {
-        let (node, began) = (member.node, Instant::now());
+        let node = member.node;
+        let reboots = self.reboots || self.command.rsplit([' ', '/']).next() == Some("reboot");
+        let old_boot = if reboots { boot_of(member, self.deadline())? } else { None };
+        ensure!(old_boot.is_some() || !reboots, "cannot read the boot id of node {node}");
+        let began = Instant::now();
         let status =
             run_on(member, &self.command, self.deadline(), io::stderr(), Stdio::inherit())?;
         ensure!(
@@ -174,6 +204,10 @@ impl Arguments {
         );
         let worst = if self.allow_degraded { Health::Degraded } else { Health::Healthy };
         let until = self.deadline();
+        while reboots && boot_of(member, until)?.is_none_or(|it| Some(it) == old_boot) {
+            ensure!(Instant::now() < until, "node {node} has not rebooted, or has not come back");
+            thread::sleep(POLL);
+        }
         loop {
             let elapsed = began.elapsed();
             match status_of(member, until)?.filter(|it| it.uptime < elapsed) {
@@ -199,8 +233,7 @@ struct NodeStatus {
 fn status_of(member: &Member, until: Instant) -> Result<Option<NodeStatus>> {
     let (printed, pipe) = io::pipe()?;
     let reader = thread::spawn(move || {
-        let mut values =
-            serde_json::Deserializer::from_reader(io::BufReader::new(printed)).into_iter();
+        let mut values = serde_json::Deserializer::from_reader(BufReader::new(printed)).into_iter();
         values.next().and_then(Result::ok)
     });
     run_on(member, "emberfs status --json", until, pipe, Stdio::null())?;
@@ -212,6 +245,16 @@ fn status_of(member: &Member, until: Instant) -> Result<Option<NodeStatus>> {
             worst_problem: it["problems"][0]["what"].as_str().unwrap_or("?").into(),
         })
     }))
+}
+
+/// The id of a server's present boot, if it answers. Its shell may print other lines too.
+fn boot_of(member: &Member, until: Instant) -> Result<Option<String>> {
+    let (printed, pipe) = io::pipe()?;
+    let reader = thread::spawn(move || {
+        BufReader::new(printed).lines().map_while(Result::ok).find(|it| it.starts_with("boot id "))
+    });
+    let status = run_on(member, PRINT_BOOT_ID, until, pipe, Stdio::null())?;
+    Ok(reader.join().expect("it does not panic").filter(|_| status.success()))
 }
 
 /// Runs a command on a server, and gives up on it soon after `until`.

@@ -268,6 +268,9 @@ impl Report {
     }
 
     fn backups(&self) -> String {
+        if self.node.standby().next().is_some() {
+            return "none, since this is a read-only standby; see `emberfs standby status`".into();
+        }
         let backup = &self.node.backup;
         let schedule = backup.interval_seconds.map_or_else(
             || "not scheduled".into(),

@@ -28,6 +28,9 @@ pub struct Options {
     /// `http://127.0.0.1:7480/locate/mail/`. Every user is then served here
     #[arg(long, value_name = "URL")]
     locate: Option<String>,
+    /// Include the example's one-commit.conf, which is safe only on emberfs
+    #[arg(long, requires = "preload")]
+    one_commit: bool,
     #[command(flatten)]
     load: mailboxes::Options,
 }
@@ -63,6 +66,7 @@ impl Options {
             self.format,
             self.preload.as_deref(),
             routing,
+            self.one_commit,
         )?;
         let report =
             self.load.measure(load, Some(Server { lmtp: dovecot.lmtp, imap: dovecot.imap }));
@@ -88,6 +92,9 @@ pub struct Comparison {
     /// How Dovecot's calls reach its node
     #[arg(long, value_delimiter = ',', default_value = "mount,library")]
     way: Vec<Way>,
+    /// Under the library, include the example's one-commit.conf. The local disk keeps its syncs
+    #[arg(long)]
+    one_commit: bool,
     /// How many connections deliver at once
     #[arg(long, default_value_t = 8, value_parser = value_parser!(u32).range(1..=90))]
     clients: u32,
@@ -117,7 +124,9 @@ pub fn compare(options: &Comparison) -> Result<()> {
                 let parent = way.map_or_else(|| site.cluster.dir().into(), |_| site.homes(1));
                 let preload = (way == Some(Way::Library)).then(|| site.cluster.preload());
                 let load = options.load(parent.join(format!("{format}-{name}-{round}")));
-                let run = Options { format, preload: preload.transpose()?, locate: None, load };
+                let (one_commit, preload) =
+                    (options.one_commit && preload.is_some(), preload.transpose()?);
+                let run = Options { format, preload, locate: None, one_commit, load };
                 let report = run.measure(Load::Lmtp)?;
                 report.verdict()?;
                 if way == Some(Way::Library) {

@@ -23,10 +23,11 @@ const WATCHED: &str = "watch.py 143 110 24 4190";
 macro_rules! examples {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../../../examples/dovecot/", $name)))),*] };
 }
-const EXAMPLES: [(&str, &str); 7] = examples!(
+const EXAMPLES: [(&str, &str); 8] = examples!(
     "dovecot.conf",
     "maildir.conf",
     "mdbox.conf",
+    "one-commit.conf",
     "routing.conf",
     "route.lua",
     "watch.py",
@@ -107,7 +108,9 @@ impl Dovecot {
         format: Format,
         preload: Option<&Path>,
         routing: Option<String>,
+        has_one_commit: bool,
     ) -> Result<Self> {
+        ensure!(!has_one_commit || format == Format::Maildir, "one-commit.conf is for Maildir");
         let ports = [Port::reserve()?, Port::reserve()?];
         let [imap, lmtp] = ports.each_ref().map(Port::address);
         Self::start(&Settings {
@@ -119,7 +122,7 @@ impl Dovecot {
             lmtp,
             routing,
             switches_user: false,
-            overrides: String::new(),
+            overrides: if has_one_commit { "!include one-commit.conf" } else { "" }.into(),
         })
     }
 

@@ -3,7 +3,7 @@
 
 Right: each server gets a new daemon before the next is asked to stop, no delivery fails, and no node stays cordoned.
 A command that fails, hangs or restarts nothing stops the roll at its first server. So does a node that comes back sick.
-The next roll lifts the cordon that such a roll has left, and no other.
+The next roll lifts the cordon that such a roll has left, but not one that an operator sets while it runs, or in place of that one.
 """
 
 import json
@@ -54,15 +54,19 @@ def case():
     must(f"emberfs ok-to-stop 2 --wait 60 {cluster.mount(1)}")
     refusals = [roll(f"--nodes 2,3 {words}") for words in ("--cordon false", "--wait 2 true", "--wait 0 'exec sleep 100'")]
     left = [list_cordoned()]
-    must(f"emberfs node cordon 3 {cluster.mount(1)}")
     Path("sick").touch()
     refusals.append(roll("--nodes 2,3 --wait 5 'kill $(cat pid$N)'"))
     until("node 2", lambda: cluster.is_healthy(2))
-    resumed = roll("--nodes 2,3 --cordon --allow-degraded 'kill $(cat pid$N)'")[0]
+    operator = f"[ $N = 3 ] || emberfs node cordon 3 {cluster.mount(1)}"
+    resumed = roll(f"--nodes 2,3 --cordon --allow-degraded '{operator}; kill $(cat pid$N)'")[0]
+    left.append(list_cordoned())
+    refusals.append(roll("--nodes 2,3 --cordon false"))
+    must(f"emberfs node uncordon 2 {cluster.mount(1)} && emberfs node cordon 2 {cluster.mount(1)}")
+    resumed += roll("--nodes 2 --allow-degraded 'kill $(cat pid$N)'")[0]
     left.append(list_cordoned())
     have_stopped = all(code == 1 and "give --nodes 2,3" in said for code, said in refusals) and roll("--nodes 4")[0] == 1
     is_in_turn = renewed == [[at == step for at in range(3)] for step in range(3)]
-    return (code, failures, cordoned, resumed, left) == (0, [], [], 0, [[2], [3]]) and is_in_turn and have_stopped, (
+    return (code, failures, cordoned, resumed, left) == (0, [], [], 0, [[2], [3], [2, 3]]) and is_in_turn and have_stopped, (
         f"exit {code}; new daemons at each step: {renewed}; {len(failures)} failed; cordoned: {cordoned}; stops: {have_stopped}; "
         f"resumed: {resumed}; cordoned before and after that: {left}"
     )

@@ -6,7 +6,9 @@ the volume `lossy` is cut off from its replicas. The volume `sound` goes on. The
 The variant `2.4` runs that version of Dovecot, from `.tools` or from the directory that DOVECOT_24 names.
 
 Right: the next primaries have all that was confirmed, and all earlier mail. And strace shows no system call that could
-tell of a name that was never committed. The control has no fault, and every command must succeed.
+tell of a name that was never committed. No delivery to a Maildir is confirmed, since each has its index still to write,
+and Dovecot can give the UID of a message that is half in its index to the next. The control has no fault, and every
+command must succeed.
 """
 
 import mmap
@@ -64,6 +66,7 @@ COMMANDS = {
     "delivery of an attachment": Command("attachments elsewhere", "lmtp", DELIVER, [SELECT, BODIES], HAS_NEW),
     "delivery without syncs": Command("maildir without syncs", "lmtp", DELIVER, [SELECT, BODIES], HAS_NEW),
     "filtered delivery": Command("maildir", "lmtp", DELIVER, ["SELECT Archive", BODIES], HAS_NEW),
+    "filtered without syncs": Command("maildir without syncs", "lmtp", DELIVER, ["SELECT Archive", BODIES], HAS_NEW),
     "APPEND": Command("maildir", "imap", [APPEND], [SELECT, BODIES], HAS_NEW),
     "APPEND of an attachment": Command("attachments elsewhere", "imap", [APPEND], [SELECT, BODIES], HAS_NEW),
     "altmove": Command("alt elsewhere", "doveadm", [], [SELECT, BODIES], "end-of-two"),
@@ -123,7 +126,7 @@ def write_config(layout: str, mount: str) -> str:
             "attachments": [f"mail_attachment_dir = {other}", "mail_attachment_min_size = 1k"],
         }.get(elsewhere, [])
     if "without syncs" in layout:
-        lines += ["protocol lmtp {\nmail_fsync = never\n}"]
+        lines += [f"!include {rig.PROJECT}/examples/dovecot/one-commit.conf"]
     (directory / "site.conf").write_text("\n".join(lines) + "\n")
     return f"{directory}/dovecot.conf"
 
@@ -177,6 +180,7 @@ class Job:
 
     def __init__(self, name: str, step: int, configs: dict[tuple[str, int], str]) -> None:
         self.name, self.step, self.command, self.configs = name, step, COMMANDS[name], configs
+        self.fills_maildir = self.command.program == "lmtp" and "maildir" in self.command.layout
         self.user = f"{name.lower().replace(' ', '-')}-{step}"
         self.prepare("imap", [f"APPEND INBOX {literal(message(it))}" for it in ("one", "two")])
         self.prepare("imap", ["CREATE Archive", "SELECT Archive", SELECT])
@@ -230,6 +234,8 @@ class Job:
         program = "managesieve" if self.command.program == "managesieve" else "imap"
         if self.is_confirmed and not re.search(self.command.expected, answers(program, self.command.check), re.S):
             found.append("confirmed and lost")
+        if self.is_confirmed and self.fills_maildir and not rig.CONTROL:
+            found.append("confirmed without its index")
         earlier = answers("imap", [SELECT, BODIES] + ["SELECT Archive", BODIES] * (self.name == "MOVE"))
         if not all(f"{it * 600}-end" in earlier for it in ["one"] + ["two"] * (self.name != "EXPUNGE")):
             found.append("lost earlier mail")
@@ -264,14 +270,15 @@ def case() -> tuple[bool, str]:
         rig.until("every step", lambda: all(job.page[STEPS] == job.step for job in jobs), 20)
         if not rig.CONTROL:
             cluster.fault("cut 4"), cluster.fault("cut 5")
-        # The primary soon notices the cut, and defers no more. So those whose next step is a name get a head start.
+        # The primary soon notices the cut, and defers no more. So deliveries, and those whose next step is a name, go first.
         is_name = {job.name: job.page[IS_NAME:] for job in rehearsals}
-        first = [job for job in jobs if job.session and is_name[job.name][job.step]]
+        named = [job for job in jobs if job.session and is_name[job.name][job.step]]
+        first = named + [job for job in jobs if job.fills_maildir and job not in named]
         for wave in first, [job for job in jobs if job not in first]:
             for job in wave:
                 job.page[IS_CUT] = 1 + rig.CONTROL
                 job.step or job.begin()
-            rig.eventually(lambda: all(job.page[STEPS] > job.step for job in first), 0.3)
+            rig.eventually(lambda: all(job.page[STEPS] > job.step for job in named), 0.3)
         confirmed = sum([job.finish() for job in jobs])
         if not rig.CONTROL:
             cluster.fault("kill 1"), cluster.fault("heal 4"), cluster.fault("heal 5")

@@ -96,6 +96,13 @@ def case() -> tuple[bool, str]:
         expect("a read by a reader", use_as_stranger(mount, handles["private"], os.O_RDONLY, 1 << CAP_DAC_READ_SEARCH), "opened")
         expect("a read by anybody", use_as_stranger(mount, handles["private"], os.O_RDONLY, 0), "EPERM")
 
+    Path(inner, "cached").write_text("kept")
+    with open(f"{two}/a/outer/x/inner/cached") as kept:
+        cached = handle_of(kept.name)
+        must(f"rm {inner}/cached")
+        expect("a removed file whose inode is cached", use(two, cached), "ESTALE")
+        expect("the same through /proc", Path(f"/proc/self/fd/{kept.fileno()}").read_text(), "kept")
+
     def append_elsewhere(fd: int) -> tuple[int, bytes]:
         must(f"printf ' two' >>{one}/top")
         os.write(fd, b" three"), os.fsync(fd)

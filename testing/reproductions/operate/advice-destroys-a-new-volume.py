@@ -3,14 +3,19 @@
 
 With `control` as a third argument, the advice is not followed.
 """
-from rig import *
+import subprocess
+import sys
+import time
+
+from operated import Etcd, Operated, check
+from rig import eventually, must, run, save, until
 
 LOST = (4, 5, 6)
 
 
 def case():
     etcd = Etcd()
-    cluster = Cluster(etcd, nodes=6)
+    cluster = Operated(etcd, nodes=6)
     cluster.start(), cluster.wait_healthy()
     must(f"{etcd.ctl} snapshot save older.db")
     must("emberfs volume create m1/a --primary 4 --replicas 5,6")
@@ -51,4 +56,4 @@ def case():
     return ["following the advice has destroyed the new volume"] * (run("cat m1/a/inbox")[1] != "new")
 
 
-main(case)
+check(case)

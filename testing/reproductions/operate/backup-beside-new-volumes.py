@@ -1,7 +1,13 @@
 #!/usr/bin/env python3
 """`backup run` uses up its attempts while volumes are being made inside its volume. No backup may make one of those look removed."""
-import itertools, threading
-from rig import *
+import itertools
+import json
+import os
+import threading
+import time
+
+from operated import Etcd, Operated, check
+from rig import must, run, until
 
 RUNS, REPO = 5, "--repo repo --key-file key"
 SHIM = r"""
@@ -23,7 +29,7 @@ int fsync(int fd) {
 def case():
     open("shim.c", "w").write(SHIM)
     must("cc -shared -fPIC shim.c -o shim.so")
-    cluster = Cluster(Etcd())
+    cluster = Operated(Etcd())
     cluster.start(env={"LD_PRELOAD": os.path.abspath("shim.so")}), cluster.wait_healthy()
     must(f"emberfs backup init {REPO}")
     made, saved, numbers, ended = [], [], itertools.count(), threading.Event()
@@ -56,4 +62,4 @@ def case():
     return []
 
 
-main(case)
+check(case)

@@ -3,8 +3,16 @@
 
 With `control` as a third argument, nothing is cut.
 """
-from rig import *
-import socket, threading
+import json
+import os
+import re
+import socket
+import sys
+import threading
+import time
+
+from operated import Etcd, Operated, check
+from rig import connect_library, must
 
 
 def fault(node, what):
@@ -17,7 +25,7 @@ def fault(node, what):
 def case():
     repo = "--repo repo --key-file key"
     must(f"emberfs backup init {repo}")
-    cluster = Cluster(Etcd(), 4)
+    cluster = Operated(Etcd(), 4)
     for n in cluster.nodes:
         text = re.sub(r"(?m)^faults = .*\n", "", open(cluster.config(n)).read())
         open(cluster.config(n), "w").write("clock_runs_through_pauses = true\nfaults = true\n" + text)
@@ -42,4 +50,4 @@ def case():
     return ["the backup lacks a write from before the command"] if must("cat out/inbox") != "new" else []
 
 
-main(case)
+check(case)

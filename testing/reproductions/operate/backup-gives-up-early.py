@@ -3,14 +3,18 @@
 
 With `control` as a third argument, the outage lasts 7 s instead of 20.
 """
-from rig import *
+import sys
 import threading
+import time
+
+from operated import Etcd, Operated, check
+from rig import must, run, save
 
 
 def case():
     repo = "--repo repo --key-file key"
     must(f"emberfs backup init {repo}")
-    cluster = Cluster(Etcd(), 5)
+    cluster = Operated(Etcd(), 5)
     cluster.start(), cluster.wait_healthy()
     must("emberfs volume create m1/a --primary 3 --replicas 4,5")
     save("m1/a/inbox", b"mail")
@@ -23,4 +27,4 @@ def case():
     return ["the command gave up before the volume returned"] * (code != 0)
 
 
-main(case)
+check(case)

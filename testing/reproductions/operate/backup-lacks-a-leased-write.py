@@ -5,8 +5,15 @@ The cut lasts until the backup has ended. So the write must be in the backup, or
 
 With `control` as a third argument, nothing is cut.
 """
-from rig import *
+import json
+import os
+import re
 import socket
+import sys
+import time
+
+from operated import Etcd, Operated, check
+from rig import connect_library, must
 
 
 def fault(node, what):
@@ -19,7 +26,7 @@ def fault(node, what):
 def case():
     repo = "--repo repo --key-file key"
     must(f"emberfs backup init {repo}")
-    cluster = Cluster(Etcd(), 4)
+    cluster = Operated(Etcd(), 4)
     for n in cluster.nodes:
         text = re.sub(r"(?m)^faults = .*\n", "", open(cluster.config(n)).read())
         open(cluster.config(n), "w").write("clock_runs_through_pauses = true\nfaults = true\n" + text)
@@ -47,4 +54,4 @@ def case():
     return ["the backup lacks a write from before the command"] if must("cat out/inbox") != expected else []
 
 
-main(case)
+check(case)

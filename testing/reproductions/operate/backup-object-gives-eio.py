@@ -1,7 +1,11 @@
 #!/usr/bin/env python3
 """A pack, a table or a manifest of the newest backup gives EIO, as on a bad sector, and the volume's next backup fails."""
-import glob, shutil
-from rig import *
+import glob
+import os
+import shutil
+
+from operated import Etcd, Operated, check
+from rig import SetupFailed, must, run, save
 
 SHIM = r"""
 #define _GNU_SOURCE
@@ -31,12 +35,12 @@ def case():
     open("shim.c", "w").write(SHIM)
     must("cc -shared -fPIC shim.c -o shim.so")
     env = {"LD_PRELOAD": os.path.abspath("shim.so"), "BAD_SECTOR": os.path.abspath("bad-sector")}
-    cluster = Cluster(Etcd())
+    cluster = Operated(Etcd())
     cluster.start(env=env), cluster.wait_healthy()
     mail, faults = os.urandom(100_000), []
     save("m1/message", mail)
     for kind, pattern in [("pack", "data/*/*_0"), ("table", "data/*/*_1"), ("manifest", "manifests/*/*")]:
-        backup = lambda words: run(f"emberfs backup {words} --repo {kind} --key-file key", env={**os.environ, **env})
+        backup = lambda words: run(f"emberfs backup {words} --repo {kind} --key-file key", env=env)
         if backup("init")[0] or backup("run m1")[0]:
             raise SetupFailed("the first backup has failed")
         [bad] = glob.glob(f"{kind}/{pattern}")
@@ -57,4 +61,4 @@ def case():
     return faults
 
 
-main(case)
+check(case)

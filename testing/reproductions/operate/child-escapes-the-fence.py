@@ -3,9 +3,16 @@
 
 With `exec` it first runs a shell, and with `raw` it forks by a system call. With `mount` it has no library.
 """
-import fcntl, os, subprocess, sys, time
-import rig
-from rig import *
+import fcntl
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+
+from operated import Etcd, Operated, check
+from rig import WORK, must, save
 
 HOLDER = """
 import ctypes, fcntl, os, sys
@@ -24,7 +31,7 @@ except OSError as error: print(error.strerror, flush=True)
 
 def case():
     must("mount -t tmpfs t /dev/shm")
-    c = Cluster(Etcd(), 4)
+    c = Operated(Etcd(), 4)
     for n in c.nodes:
         text = re.sub(r"(?m)^clock_runs.*\n", "", open(c.config(n)).read())
         open(c.config(n), "w").write(f"clock_runs_through_pauses = {str('guest' not in sys.argv).lower()}\n" + text)
@@ -33,7 +40,7 @@ def case():
     data = "/v/data" if "same" in sys.argv else "/w/data"
     save("m1/v/lock", b""), save("m1" + data, b"")
     library = ["emberfs", "exec", "--"] * ("mount" not in sys.argv)
-    holder = subprocess.Popen(library + [sys.executable, "-c", HOLDER, rig.SCRATCH + "/m4", data, *sys.argv[3:]], stdin=-1, stdout=-1, bufsize=0)
+    holder = subprocess.Popen(library + [sys.executable, "-c", HOLDER, WORK + "/m4", data, *sys.argv[3:]], stdin=-1, stdout=-1, bufsize=0)
     holder.stdout.readline(), c.running[4].send_signal(signal.SIGSTOP), os.kill(c.daemon(4), signal.SIGSTOP), time.sleep(4)
     fcntl.flock(os.open("m2/v/lock", os.O_RDWR), fcntl.LOCK_EX), save("m2" + data, b"new holder")
     time.sleep(1), os.kill(c.daemon(4), signal.SIGCONT), c.running[4].send_signal(signal.SIGCONT), time.sleep(3)
@@ -42,4 +49,4 @@ def case():
     print(f"the child: {said}; the file, under the new holder's lock: {found}")
     return ["the child of a process that had lost its flock overwrote the next holder's fsynced data, and nobody saw an error"] * (found != b"new holder")
 
-main(case)
+check(case)

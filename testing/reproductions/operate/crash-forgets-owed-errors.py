@@ -3,9 +3,15 @@
 
 With `crash`, their daemon crashes after the first has been told. `plain` is the control.
 """
-import os, subprocess, sys, time
-import rig
-from rig import *
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+
+from operated import Etcd, Gate, Operated, check
+from rig import WORK, SetupFailed, connect_library, must, save
 
 OBSERVER = """
 import os, sys
@@ -18,7 +24,7 @@ for _ in sys.stdin:
 def case():
     mode = (sys.argv + ["together"])[3]
     must("mount -t tmpfs t /dev/shm")
-    c = Cluster(Etcd(), 5)
+    c = Operated(Etcd(), 5)
     gates = [Gate(7500 + n, 7400 + n) for n in (1, 4)]
     for n, other in (1, 4), (4, 1):
         text = open(c.config(n)).read().replace("[peers]\n", "")
@@ -30,7 +36,7 @@ def case():
     must("emberfs volume create --primary 1 --replicas 2,3 m1/v"), c.wait_healthy()
     save("m1/v/f", b"first")
     library = ["emberfs", "exec", "--"]  # A file that a kernel has open gets no write lease.
-    observers = [subprocess.Popen(library + [sys.executable, "-c", OBSERVER, rig.SCRATCH + ("/m3" if n and "far" in mode else "/m5")], stdin=-1, stdout=-1, bufsize=0) for n in range(4)]
+    observers = [subprocess.Popen(library + [sys.executable, "-c", OBSERVER, WORK + ("/m3" if n and "far" in mode else "/m5")], stdin=-1, stdout=-1, bufsize=0) for n in range(4)]
     hear, go = lambda it: it.stdout.readline().decode().strip(), lambda it: it.stdin.write(b"\n")
     [hear(it) for it in observers]
     for round in range(1 + ("twice" in mode)):
@@ -71,4 +77,4 @@ def case():
         if b"LAST" in data: raise SetupFailed("the write got through")
     return ["an fsync succeeded over a lost write, on a descriptor that was open all along"] * ("0" in said)
 
-main(case)
+check(case)

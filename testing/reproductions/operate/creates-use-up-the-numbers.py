@@ -1,13 +1,17 @@
 #!/usr/bin/env python3
 """After a restore of etcd, each of 40 concurrent `volume create` commands skipped its own run of numbers, until none were left."""
-from rig import *
+import subprocess
+import time
+
+from operated import Etcd, Operated, check
+from rig import must, run, until
 
 COUNT, NUMBERS = 40, 1 << 20
 
 
 def case():
     etcd = Etcd()
-    cluster = Cluster(etcd, 4)
+    cluster = Operated(etcd, 4)
     cluster.start(), cluster.wait_healthy()
     must(f"{etcd.ctl} snapshot save map.db")
     cluster.stop(4)
@@ -26,4 +30,4 @@ def case():
     return [f"only {left} volume numbers are left"] if left < NUMBERS // 10 else []
 
 
-main(case)
+check(case)

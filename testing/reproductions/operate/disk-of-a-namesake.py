@@ -3,7 +3,8 @@
 
 Right: neither the node nor its migration takes the disk, and the first cluster has its mail once it is migrated.
 """
-from rig import *
+from operated import Etcd, Operated, check
+from rig import eventually, must, run, save
 
 
 def strip(etcd, name):
@@ -21,7 +22,7 @@ def apply(name, node):
 
 def case():
     etcds = {"first": Etcd("etcd-first", 2379), "second": Etcd("etcd-second", 2389)}
-    first, second = (Cluster(etcd, dir=name) for name, etcd in etcds.items())
+    first, second = (Operated(etcd, dir=name) for name, etcd in etcds.items())
     first.start(), first.wait_healthy()
     save("m1/message", b"mail")
     first.stop()
@@ -30,7 +31,7 @@ def case():
     must("""sed -i 's/^cluster = .*/cluster = "mail"/' data?/identity*.toml""")
 
     second.start(1)
-    is_refused = eventually(lambda: "emberfs migrate --dir" in open("log1").read(), 20)
+    is_refused = eventually(lambda: "emberfs migrate --dir" in open("node1.log").read(), 20)
     second.kill(1)
     if not is_refused:
         return ["the second cluster's node has not asked for a migration"]
@@ -42,4 +43,4 @@ def case():
     return [] if open("m1/message", "rb").read() == b"mail" else ["the first cluster has lost its mail"]
 
 
-main(case)
+check(case)

@@ -4,11 +4,17 @@
 With `control` as a third argument, the configuration is not edited.
 """
 import fcntl
-from rig import *
+import os
+import signal
+import sys
+import time
+
+from operated import Etcd, Operated, check
+from rig import must, save
 
 
 def case():
-    cluster = Cluster(Etcd())
+    cluster = Operated(Etcd())
     cluster.start()
     cluster.wait_healthy()
     save("m1/counter", b"0")
@@ -30,4 +36,4 @@ def case():
     return [f"the lock had two holders, and the second's fsynced 5 is now {must('cat m3/counter')}; nobody got an error"]
 
 
-main(case)
+check(case)

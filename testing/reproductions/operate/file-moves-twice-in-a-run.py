@@ -1,13 +1,19 @@
 #!/usr/bin/env python3
 """Files keep moving between three volumes during one `backup run`, and some are in none of its backups. Control: `control` moves none."""
-import random, shutil, threading
-from rig import *
+import os
+import random
+import shutil
+import sys
+import threading
+
+from operated import Etcd, Operated, check
+from rig import must, save
 
 VOLUMES, FILES, RUNS = ["a", "b", "c"], 20, 60
 
 
 def case():
-    cluster = Cluster(Etcd())
+    cluster = Operated(Etcd())
     cluster.start(), cluster.wait_healthy()
     must("emberfs volume create m1/a m1/b m1/c --primary 1 --replicas 2,3")
     places = {f"message{n}": random.choice(VOLUMES) for n in range(FILES)}
@@ -33,4 +39,4 @@ def case():
     return []
 
 
-main(case)
+check(case)

@@ -4,15 +4,20 @@
 The forgeries: a new volume whose way passes another directory off as /inbox; other copies, unannounced, just before
 the primary dies; and other copies, or a removal together with a lost disk, while every node is down.
 """
-import copy, os, signal
-from rig import *
+import copy
+import os
+import signal
+import time
+
+from operated import Etcd, Operated, check
+from rig import eventually, must, run, save
 
 KEY = "/emberfs/mail/volume/%010d"
 
 
 def case():
     etcd = Etcd()
-    cluster = Cluster(etcd, nodes=5)
+    cluster = Operated(etcd, nodes=5)
     cluster.start(), cluster.wait_healthy()
     must("mkdir m1/inbox m1/other m1/other/x && emberfs volume create m1/other/x/v --primary 1 --replicas 2,3")
     save("m1/inbox/mail", b"mail"), save("m1/other/x/v/mail", b"mail"), cluster.wait_healthy()
@@ -44,4 +49,4 @@ def case():
     return []
 
 
-main(case)
+check(case)

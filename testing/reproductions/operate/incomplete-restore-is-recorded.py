@@ -3,7 +3,12 @@
 
 With `control` as a third argument, the new cluster makes no backup between the two restores.
 """
-from rig import *
+import json
+import os
+import sys
+
+from operated import Etcd, Operated, check
+from rig import must, run, save
 
 REPO = "--repo repo --key-file key"
 
@@ -11,7 +16,7 @@ REPO = "--repo repo --key-file key"
 def case():
     must(f"emberfs backup init {REPO}")
     etcd = Etcd()
-    cluster = Cluster(etcd)
+    cluster = Operated(etcd)
     cluster.start(), cluster.wait_healthy()
     must("emberfs volume create m1/a m1/b")
     save("m1/b/inbox", b"mail")
@@ -21,7 +26,7 @@ def case():
 
     cluster.stop(), etcd.stop()
     must("rm -rf data? run? etcd")
-    cluster = Cluster(Etcd(), dir="second")
+    cluster = Operated(Etcd(), dir="second")
     cluster.start(), cluster.wait_healthy()
     must(f"emberfs backup restore / --at {at} --allow-missing-volumes --into m1 {REPO}", show=True)
     if "control" not in sys.argv[3:]:
@@ -34,4 +39,4 @@ def case():
     return faults
 
 
-main(case)
+check(case)

@@ -4,7 +4,12 @@
 With `taken`, another volume has been made under a new /mail by then. Only one of the two directories can have that name.
 With `number`, a volume is made elsewhere meanwhile, and must not get the same number.
 """
-from rig import *
+import sys
+import time
+
+from operated import Etcd, Operated, check
+from rig import Cluster, eventually, must, run, save, until
+
 
 def check_displaced(cluster: Cluster) -> list[str]:
     """Every node lists the old volume under a displaced name, and the new one at /mail."""
@@ -21,7 +26,7 @@ def check_displaced(cluster: Cluster) -> list[str]:
 
 def case():
     etcd = Etcd()
-    cluster = Cluster(etcd, 6)
+    cluster = Operated(etcd, 6)
     cluster.start(), cluster.wait_healthy()
     must(f"{etcd.ctl} snapshot save map.db")
     must("mkdir m1/mail; emberfs volume create m1/mail/a --primary 4 --replicas 5,6")
@@ -45,4 +50,4 @@ def case():
     run("cat m4/mail/a/message; ls m4/mail", show=True)
     return ["no listing leads to /mail/a"] * ("message" not in run("find m4", show=True)[1])
 
-main(case)
+check(case)

@@ -1,10 +1,13 @@
 #!/usr/bin/env python3
 """`status --cluster` and `doctor` exited with 0 after `umount -l` of a node's mount, while a process kept a file open there."""
-from rig import *
+import os
+
+from operated import Etcd, Operated, check
+from rig import SetupFailed, must, run
 
 
 def case():
-    cluster = Cluster(Etcd())
+    cluster = Operated(Etcd())
     cluster.start(), cluster.wait_healthy()
     doctor = lambda: run(f"emberfs doctor --config {cluster.config(2)}", show=True)[0]
     if doctor():
@@ -15,4 +18,4 @@ def case():
     return [f"{command} exits with 0" for command, code in codes.items() if not code]
 
 
-main(case)
+check(case)

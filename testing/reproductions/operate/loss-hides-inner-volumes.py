@@ -4,13 +4,18 @@
 With `control` as a third argument, only one disk is lost. With `new`, no loss is accepted: the root volume had no backup, and
 a new cluster's schedule gives it one.
 """
-from rig import *
+import os
+import sys
+import time
+
+from operated import Etcd, Operated, check
+from rig import must, run, save, until
 
 
 def case():
     here, repo = os.getcwd(), "--repo repo --key-file key"
     must(f"emberfs backup init {repo}")
-    cluster = Cluster(Etcd(), 5)
+    cluster = Operated(Etcd(), 5)
     cluster.start()
     cluster.wait_healthy()
     must("mkdir m1/mail; emberfs volume create m1/mail/a --primary 3 --replicas 4,5")
@@ -20,7 +25,7 @@ def case():
         must(f"emberfs backup run {repo} m1/mail/a")
         cluster.stop()
         must("rm -rf data? run?")
-        cluster = Cluster(Etcd("new-etcd", 3379), dir="new", extra=f'\n[backup]\nrepo = "{here}/repo"\nkey_file = "{here}/key"\n')
+        cluster = Operated(Etcd("new-etcd", 3379), dir="new", extra=f'\n[backup]\nrepo = "{here}/repo"\nkey_file = "{here}/key"\n')
         must("emberfs backup prune --take-over --config new/node/1/config.toml")
         cluster.start()
         cluster.wait_healthy()
@@ -43,4 +48,4 @@ def case():
     return faults
 
 
-main(case)
+check(case)

@@ -3,13 +3,16 @@
 
 With `control` as a third argument, only one disk is lost.
 """
-from rig import *
+import sys
+
+from operated import Etcd, Operated, check
+from rig import eventually, must, run, until
 
 
 def case():
     repo = "--repo repo --key-file key"
     must(f"emberfs backup init {repo}")
-    cluster = Cluster(Etcd(), 5)
+    cluster = Operated(Etcd(), 5)
     cluster.start()
     cluster.wait_healthy()
     must("emberfs volume create m1/mail --primary 1 --replicas 2,3; chown 7:7 m1/mail; chmod 700 m1/mail")
@@ -26,4 +29,4 @@ def case():
     return [] if shown == restored else [f"stat shows {shown}, and the restore gives {restored}"]
 
 
-main(case)
+check(case)

@@ -4,13 +4,18 @@
 With `control` as a third argument, the loss does not reach the renames. With `removal`, it reaches back before a volume's removal
 instead.
 """
-from rig import *
+import os
+import sys
+import time
+
+from operated import Etcd, Operated, check
+from rig import eventually, must, run, save, until
 
 
 def case():
     repo, create = "--repo repo --key-file key", "emberfs volume create --primary 4 --replicas 5,6"
     must(f"emberfs backup init {repo}")
-    cluster = Cluster(Etcd(), 6)
+    cluster = Operated(Etcd(), 6)
     cluster.start()
     cluster.wait_healthy()
     must("mkdir m1/mail m1/new")
@@ -48,4 +53,4 @@ def case():
     return faults
 
 
-main(case)
+check(case)

@@ -1,10 +1,15 @@
 #!/usr/bin/env python3
 """A loss is accepted while a restored map has a removed volume's entry. The mending undoes a rename and a chmod that survived the loss. Control: `control`."""
-from rig import *
+import sys
+import time
+
+from operated import Etcd, Operated, check
+from rig import must, run, save, until
+
 
 def case():
     etcd = Etcd()
-    cluster = Cluster(etcd, 6)
+    cluster = Operated(etcd, 6)
     cluster.start(), cluster.wait_healthy()
     must("mkdir m1/mail; emberfs volume create m1/mail/a --primary 4 --replicas 5,6")
     must(f"{etcd.ctl} snapshot save map.db; emberfs volume remove m1/mail/a")
@@ -27,4 +32,4 @@ def case():
     time.sleep(5), run("emberfs confirm-map m4"), time.sleep(10), cluster.status(show=True)
     return ["names that survived the loss have changed"] * (look() != before)
 
-main(case)
+check(case)

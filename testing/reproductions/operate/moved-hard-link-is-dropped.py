@@ -3,13 +3,16 @@
 
 With `control` as a third argument, the two mailboxes have separate files.
 """
-from rig import *
+import sys
+
+from operated import Etcd, Operated, check
+from rig import must, save
 
 
 def case():
     repo = "--repo repo --key-file key"
     must(f"emberfs backup init {repo}")
-    cluster = Cluster(Etcd())
+    cluster = Operated(Etcd())
     cluster.start(), cluster.wait_healthy()
     must("emberfs volume create m1/a m1/b; mkdir m1/a/ada m1/a/bob m1/b/bob")
     save("m1/a/ada/message", b"to both")
@@ -20,4 +23,4 @@ def case():
     return [] if must("find out -name for-bob") else ["Bob's message is nowhere in the restore"]
 
 
-main(case)
+check(case)

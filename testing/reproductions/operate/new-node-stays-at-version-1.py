@@ -3,11 +3,16 @@
 
 With `idle` as a third argument, the node must learn the version although nothing uses it.
 """
-from rig import *
+import os
+import sys
+import time
+
+from operated import Etcd, Operated, check
+from rig import eventually, must, run, save
 
 
 def case():
-    cluster = Cluster(Etcd())
+    cluster = Operated(Etcd())
     # Release 0.2 wrote no first version.
     must("sed -i '/^first_version =/d' cluster/cluster.toml cluster/node/*/config.toml")
     cluster.start(), cluster.wait_healthy()
@@ -24,4 +29,4 @@ def case():
     return faults + [f"node {n} still has the message" for n in (1, 2, 3, 4) if os.path.exists(f"m{n}/a/message")]
 
 
-main(case)
+check(case)

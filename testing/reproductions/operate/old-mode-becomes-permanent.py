@@ -1,10 +1,15 @@
 #!/usr/bin/env python3
 """A volume that is created while a restored map is out of date makes the old owner and mode of a directory permanent. Control: `control`."""
-from rig import *
+import sys
+import time
+
+from operated import Etcd, Operated, check
+from rig import must, run, save, until
+
 
 def case():
     etcd = Etcd()
-    cluster = Cluster(etcd, 6)
+    cluster = Operated(etcd, 6)
     cluster.start(), cluster.wait_healthy()
     must("mkdir -m 755 m1/mail; emberfs volume create m1/mail/a --primary 4 --replicas 5,6")
     must(f"{etcd.ctl} snapshot save map.db; emberfs volume remove m1/mail/a")
@@ -22,4 +27,4 @@ def case():
     run("setpriv --reuid 9 --regid 9 --clear-groups cat m4/mail/message", show=True)
     return [f"node {n} shows {it}, not 700 7" for n in (1, 4) if (it := must(f"stat -c '%a %u' m{n}/mail")) != "700 7"]
 
-main(case)
+check(case)

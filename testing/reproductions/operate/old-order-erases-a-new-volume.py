@@ -4,7 +4,11 @@
 The root volume goes back by a second accepted loss, or with `images` as a third argument, to older images of its disks.
 With `unnoticed` as well, etcd goes back to a copy of its own disk, which leaves no trace.
 """
-from rig import *
+import sys
+import time
+
+from operated import Etcd, Operated, check
+from rig import eventually, must, run, save, until
 
 IMAGES = "images" in sys.argv[3:]
 UNNOTICED = "unnoticed" in sys.argv[3:]
@@ -13,7 +17,7 @@ CREATE = "emberfs volume create m1/mail --primary 1 --replicas 2,3"
 
 def case():
     etcd = Etcd()
-    cluster = Cluster(etcd, 4)
+    cluster = Operated(etcd, 4)
     cluster.start(), cluster.wait_healthy()
     must(f"{etcd.ctl} snapshot save map.db")
 
@@ -54,4 +58,4 @@ def case():
     return ["a live volume was erased, with a confirmed file"] * (not (is_kept and eventually(lambda: has_mail(2), 30)))
 
 
-main(case)
+check(case)

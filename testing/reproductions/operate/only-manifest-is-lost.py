@@ -3,14 +3,18 @@
 
 With `control` as a third argument, the manifest is damaged instead of lost.
 """
-from rig import *
 import glob
+import os
+import sys
+
+from operated import Etcd, Operated, check
+from rig import must, run, save
 
 
 def case():
     repo = "--repo repo --key-file key"
     must(f"emberfs backup init {repo}")
-    cluster = Cluster(Etcd())
+    cluster = Operated(Etcd())
     cluster.start(), cluster.wait_healthy()
     must(f"emberfs backup run m1 {repo}")
     before = set(glob.glob("repo/manifests/**/2*Z-*", recursive=True))
@@ -24,4 +28,4 @@ def case():
     return ["the restore has succeeded without /a"] if code == 0 and not os.path.exists("out/a/message") else []
 
 
-main(case)
+check(case)

@@ -3,13 +3,17 @@
 
 With `control` as a third argument, the backup has two separate files.
 """
-from rig import *
+import os
+import sys
+
+from operated import Etcd, Operated, check
+from rig import must, run, save
 
 
 def case():
     repo = "--repo repo --key-file key"
     must(f"emberfs backup init {repo}")
-    cluster = Cluster(Etcd())
+    cluster = Operated(Etcd())
     cluster.start(), cluster.wait_healthy()
     must("emberfs volume create m1/mail; mkdir m1/mail/ada m1/mail/bob")
     copy = "cp" if "control" in sys.argv[3:] else "ln"
@@ -24,4 +28,4 @@ def case():
     return [f"the restore has deleted {name}" for name in names if not os.path.exists(name)]
 
 
-main(case)
+check(case)

@@ -3,13 +3,16 @@
 
 With `control` as a third argument, the directory is a volume in the new cluster too.
 """
-from rig import *
+import sys
+
+from operated import Etcd, Operated, check
+from rig import must, run, save
 
 
 def case():
     repo = "--repo repo --key-file key"
     must(f"emberfs backup init {repo}")
-    cluster = Cluster(Etcd())
+    cluster = Operated(Etcd())
     cluster.start()
     cluster.wait_healthy()
     must("mkdir m1/mail; emberfs volume create m1/mail/a; mkdir m1/mail/a/ada")
@@ -17,7 +20,7 @@ def case():
     must(f"emberfs backup run {repo} --recursive m1")
     cluster.stop()
     must("rm -rf data? run?")
-    cluster = Cluster(Etcd("new-etcd", 3379), dir="new")
+    cluster = Operated(Etcd("new-etcd", 3379), dir="new")
     cluster.start()
     cluster.wait_healthy()
     must("mkdir m1/mail")
@@ -36,4 +39,4 @@ def case():
     return faults
 
 
-main(case)
+check(case)

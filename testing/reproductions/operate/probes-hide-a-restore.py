@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Health probes of etcd hide a restore that gave it no new token. With `control` as a third argument there are none."""
-from rig import *
+"""Health probes of etcd hide a restore that gave it no new token. With `--control` there are none."""
 
-CONTROL = "control" in sys.argv[3:]
+from operated import Etcd, Operated, check
+from rig import CONTROL, eventually, must
 
 
 def probes(etcd, cluster):
@@ -17,11 +17,11 @@ def probes(etcd, cluster):
 
 def case():
     etcd = Etcd()
-    cluster = Cluster(etcd)
+    cluster = Operated(etcd)
     cluster.start()
     cluster.wait_healthy()
     must("mkdir m1/mail; emberfs volume create m1/mail/a")
     return probes(etcd, cluster)
 
 
-main(case)
+check(case)

@@ -3,13 +3,16 @@
 
 With `control` as a third argument, each run has one volume.
 """
-from rig import *
+import sys
+
+from operated import Etcd, Operated, check
+from rig import must, run, save
 
 
 def case():
     repo = "--repo repo --key-file key"
     must(f"emberfs backup init {repo}")
-    cluster = Cluster(Etcd())
+    cluster = Operated(Etcd())
     cluster.start()
     cluster.wait_healthy()
     must("emberfs volume create m1/a")
@@ -21,4 +24,4 @@ def case():
     return ["of two runs, --keep-last 2 has deleted the first"] if code else []
 
 
-main(case)
+check(case)

@@ -5,7 +5,11 @@ The third argument says why the new cluster lacks /mail/03. With `pruned`, the o
 expires the old cluster's backups. With `earlier`, the cluster is restored as it was before the volume was made. With
 `removed`, the new cluster removes it before its first backup. With `divided` too, each volume is restored by itself.
 """
-from rig import *
+import json
+import sys
+
+from operated import Etcd, Operated, check
+from rig import must, run, save
 
 REPO = "--repo repo --key-file key"
 
@@ -20,7 +24,7 @@ def case():
     why, is_divided = sys.argv[3], "divided" in sys.argv[4:]
     must(f"emberfs backup init {REPO}")
     etcd = Etcd()
-    cluster = Cluster(etcd)
+    cluster = Operated(etcd)
     cluster.start(), cluster.wait_healthy()
     must(f"emberfs volume create m1/new; emberfs backup run --recursive m1 {REPO}")
     before = max(json.loads(must(f"emberfs backup list --json {REPO}")), key=lambda it: it["id"])["id"]
@@ -33,7 +37,7 @@ def case():
 
     cluster.stop(), etcd.stop()
     must("rm -rf data? run? etcd")
-    cluster = Cluster(Etcd(), dir="second")
+    cluster = Operated(Etcd(), dir="second")
     cluster.start(), cluster.wait_healthy()
     at = f"--at {before}" if why == "earlier" else ""
     if is_divided:
@@ -56,4 +60,4 @@ def case():
     return [f"/mail/03/inbox is restored as {found!r}, from a volume that the cluster does not have"] * (found != "new")
 
 
-main(case)
+check(case)

@@ -3,15 +3,19 @@
 
 With `control` as a third argument, the earlier volume has no backup.
 """
-from rig import *
 import glob
+import os
+import sys
+
+from operated import Etcd, Operated, check
+from rig import must, run, save
 
 
 def case():
     repo = "--repo repo --key-file key"
     manifests = lambda: set(glob.glob("repo/manifests/**/2*Z-*", recursive=True))
     must(f"emberfs backup init {repo}")
-    cluster = Cluster(Etcd())
+    cluster = Operated(Etcd())
     cluster.start(), cluster.wait_healthy()
     must("emberfs volume create m1/a")
     if "control" not in sys.argv[3:]:
@@ -27,4 +31,4 @@ def case():
     return ["the restore has succeeded without /a"] if code == 0 and not os.path.exists("out/a/message") else []
 
 
-main(case)
+check(case)

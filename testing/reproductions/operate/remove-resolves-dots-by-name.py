@@ -3,11 +3,15 @@
 
 With `control` as a third argument, the path has no link.
 """
-from rig import *
+import os
+import sys
+
+from operated import Etcd, Operated, check
+from rig import must, run, save
 
 
 def case():
-    cluster = Cluster(Etcd())
+    cluster = Operated(Etcd())
     cluster.start(), cluster.wait_healthy()
     must("mkdir -p m1/old/01; ln -s old/01 m1/former; emberfs volume create m1/02 m1/old/02")
     save("m1/02/inbox", b"live"), save("m1/old/02/inbox", b"obsolete")
@@ -22,4 +26,4 @@ def case():
     return ["a directory with a file is reported as empty"] if "empty" in said else []
 
 
-main(case)
+check(case)

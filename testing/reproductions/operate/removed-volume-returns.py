@@ -4,14 +4,18 @@
 With `plain` as a third argument, the path stays a plain directory. With `alone`, the nodes return while
 all that have the order are down. With `rebuilt`, those have all had new disks, so no node has the order.
 """
-from rig import *
+import subprocess
+import sys
+
+from operated import Etcd, Operated, check
+from rig import eventually, must, run, save, until
 
 KEY = "/emberfs/mail/volume/%010d"
 
 
 def case():
     etcd = Etcd()
-    cluster = Cluster(etcd, nodes=6)
+    cluster = Operated(etcd, nodes=6)
     cluster.start(), cluster.wait_healthy()
     must("emberfs volume create m1/a --primary 4 --replicas 5,6")
     save("m1/a/inbox", b"old")
@@ -62,4 +66,4 @@ def case():
     return ["the cluster does not become healthy"] * (not is_settled)
 
 
-main(case)
+check(case)

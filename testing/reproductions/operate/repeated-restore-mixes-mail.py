@@ -1,10 +1,14 @@
 #!/usr/bin/env python3
 """A repeated restore numbered its displaced directories anew, and so mixed two users' mail. Control: `control` restores only once."""
-from rig import *
+import os
+import sys
+
+from operated import Etcd, Operated, check
+from rig import must
 
 
 def case():
-    cluster, repo = Cluster(Etcd()), "--repo repo --key-file key"
+    cluster, repo = Operated(Etcd()), "--repo repo --key-file key"
     cluster.start(), cluster.wait_healthy()
     must(f"emberfs backup init {repo}; emberfs volume create m1/mail")
     must("for u in $(seq 1001 1006); do mkdir -m 700 m1/mail/$u; echo $u > m1/mail/$u/only-$u; chown -R $u m1/mail/$u; done")
@@ -16,4 +20,4 @@ def case():
     return [f"{it} has two users' mail" for it in os.listdir("out") if len(os.listdir(f"out/{it}")) > 1]
 
 
-main(case)
+check(case)

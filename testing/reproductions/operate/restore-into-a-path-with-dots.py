@@ -3,13 +3,16 @@
 
 With `control` as a third argument, the path has no `..`.
 """
-from rig import *
+import sys
+
+from operated import Etcd, Operated, check
+from rig import must, run, save
 
 
 def case():
     repo = "--repo repo --key-file key"
     must(f"emberfs backup init {repo}; mkdir scripts")
-    cluster = Cluster(Etcd())
+    cluster = Operated(Etcd())
     cluster.start(), cluster.wait_healthy()
     must("emberfs volume create m1/a")
     save("m1/a/message", b"mail")
@@ -20,4 +23,4 @@ def case():
     return [f"the restore into {into} has failed"] if code else []
 
 
-main(case)
+check(case)

@@ -4,12 +4,16 @@
 With `control` as a third argument, the snapshot is saved after the changes. With `lasting`, only what remains once every node is up counts.
 With `emptied`, the nodes that come up have each been rebuilt since the removal.
 """
-from rig import *
+import sys
+import time
+
+from operated import Etcd, Operated, check
+from rig import must, run, save, until
 
 
 def case():
     etcd = Etcd()
-    cluster = Cluster(etcd, 6)
+    cluster = Operated(etcd, 6)
     cluster.start()
     cluster.wait_healthy()
     must("mkdir m1/mail; emberfs volume create m1/mail/a --primary 4 --replicas 5,6")
@@ -42,4 +46,4 @@ def case():
     return faults + [f"it is still missing on node {n} with every node up" for n in (1, 4) if lacks(n)]
 
 
-main(case)
+check(case)

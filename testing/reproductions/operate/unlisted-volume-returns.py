@@ -4,14 +4,19 @@
 With `once` as a third argument there is no second restore, and the command is not run again. The copies that return must still be erased.
 Control: with `control`, the map has the volume when it is removed.
 """
-from rig import *
+import subprocess
+import sys
+import time
+
+from operated import Etcd, Operated, check
+from rig import eventually, must, run, save, until
 
 LOST = (4, 5, 6)
 
 
 def case():
     etcd = Etcd()
-    cluster = Cluster(etcd, nodes=6)
+    cluster = Operated(etcd, nodes=6)
     cluster.start(), cluster.wait_healthy()
     must(f"{etcd.ctl} snapshot save older.db")
     must("emberfs volume create m1/a --primary 4 --replicas 5,6")
@@ -56,4 +61,4 @@ def case():
     return ["the cluster does not become healthy"] * (not eventually(lambda: cluster.status()[0] == 0, 20))
 
 
-main(case)
+check(case)

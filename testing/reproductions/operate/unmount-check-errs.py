@@ -2,11 +2,16 @@
 """A sound node is reported as unmounted if its line in the mount table is over 2,048 bytes. `control` has a shorter path.
 
 With `moved` or `covered`, no path at the mount point leads to the mount, and nothing is reported."""
-from rig import *
+import os
+import re
+import sys
+
+from operated import Etcd, Operated, check
+from rig import must, run, until
 
 
 def case():
-    cluster, words = Cluster(Etcd()), sys.argv[3:]
+    cluster, words = Operated(Etcd()), sys.argv[3:]
     point = os.getcwd() + ("/" + "x" * 200) * (1 if words else 11)
     text = re.sub(r"(?m)^mount = .*", f'mount = "{point}"', open(cluster.config(2)).read())
     open(cluster.config(2), "w").write(text)
@@ -19,4 +24,4 @@ def case():
     return [f"doctor {'fails a sound node' if alarms else 'sees nothing'}"] * (alarms != is_hidden)
 
 
-main(case)
+check(case)

@@ -3,8 +3,13 @@
 
 On the bare mount, a process that gets little processor time calls `chmod` in a loop. Another machine appends a record and
 fsyncs it. An `RWF_APPEND` on the first machine must then not overwrite that record."""
-import os, signal, subprocess, time
-from small_cluster import *
+import os
+import signal
+import subprocess
+import time
+
+from rig import fork
+from small import Small, check
 
 
 def change_mode(path, core):
@@ -14,12 +19,12 @@ def change_mode(path, core):
 
 
 def case():
-    cluster, core, lost = Cluster(), {max(os.sched_getaffinity(0))}, 0
+    cluster, core, lost = Small(), {max(os.sched_getaffinity(0))}, 0
     subprocess.Popen(["sh", "-c", "while :; do :; done"], preexec_fn=lambda: os.sched_setaffinity(0, core))
     for round in range(30):
         here, there = (f"{cluster.mount(node)}/{round}" for node in (2, 3))
         theirs = os.open(there, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
-        bystander = spawn(change_mode, here, core)
+        bystander = fork(change_mode, here, core)
         time.sleep(0.05)
         os.write(theirs, b"first\n"), os.fsync(theirs), os.close(theirs)
         ours = os.open(here, os.O_WRONLY)
@@ -29,4 +34,4 @@ def case():
     return lost and f"{lost} of 30 fsynced records were overwritten"
 
 
-main(case)
+check(case)

@@ -4,9 +4,12 @@
 No fault. Two names have the same cookie, which is an unkeyed hash. A directory gets those two, and then more names that come before them
 in a listing. Every listing must show each name once, with and without the library, and whatever the size of its buffer.
 With `no-collision` the second name is another. With `seek`, the reader goes back to its own position after each name."""
+import os
+import subprocess
 import sys
 
-from small_cluster import *
+from rig import EMBERFS, WORK
+from small import Small, check
 
 NAMES = ["nhamagkdebljdhed", "ocnphdhdkibgohcb" if "no-collision" in sys.argv[3:] else "ocnphdhdkibgohca"]
 
@@ -35,8 +38,8 @@ def cookie(name):
 
 
 def case():
-    cluster = Cluster()
-    program, top, names = cluster.dir + "/../program", cluster.mount(1), []
+    cluster = Small()
+    program, top, names = WORK + "/program", cluster.mount(1), []
     subprocess.run(["cc", "-xc", "-o", program, "-"], input=PROGRAM, text=True, check=True)
     earlier = (name for number in range(10**6) if cookie(name := f"{number:016}") < cookie(NAMES[0]))
     sizes = ["seek"] if "seek" in sys.argv[3:] else ["100", "2048", "32768"]
@@ -47,7 +50,7 @@ def case():
         # These are the lengths at which a small buffer or a page of the library's ends near the pair.
         if len(names) in [*range(1, 5), *range(49, 54), *range(511, 515)]:
             for size in sizes:
-                for prefix in [], [cluster.binary, "exec", "--"]:
+                for prefix in [], [EMBERFS, "exec", "--"]:
                     listed = subprocess.check_output([*prefix, program, cluster.mount(2), size], text=True)
                     listings[f"{'the library' if prefix else 'the mount'} ({size})"] = listed.split()
         for way, listed in listings.items():
@@ -56,4 +59,4 @@ def case():
 
 
 os.environ["PYTHONHASHSEED"] = "0"
-main(case)
+check(case)

@@ -3,9 +3,12 @@
 
 A process under the library opens a file of a sound volume by a relative path, and enters another volume, whose primary is then
 frozen. Its `fork` must not wait for that volume. With `absolute` the trigger is left out."""
+import subprocess
 import sys
+import time
 
-from small_cluster import *
+from rig import EMBERFS, emberfs
+from small import Small, check
 
 PROGRAM = """
 import os, sys, time
@@ -20,17 +23,17 @@ print(time.monotonic() - began)
 
 
 def case():
-    cluster = Cluster("--nodes", "5")
+    cluster = Small("--nodes 5")
     top = cluster.mount(1)
     for name, primary, replicas in ("v", 1, "2,3"), ("w", 4, "5,3"):
-        assert not cluster.emberfs("volume", "create", "--primary", primary, "--replicas", replicas, f"{top}/{name}").returncode
+        assert not emberfs("volume", "create", "--primary", primary, "--replicas", replicas, f"{top}/{name}").returncode
     time.sleep(2)
     prefix = top + "/v/" if sys.argv[3:] else ""
-    program = subprocess.Popen([cluster.binary, "exec", "--", sys.executable, "-c", PROGRAM, top, prefix], stdin=-1, stdout=-1, bufsize=0)
-    program.stdout.readline(), cluster.dev("pause", 4), program.stdin.write(b"\n")
+    program = subprocess.Popen([EMBERFS, "exec", "--", sys.executable, "-c", PROGRAM, top, prefix], stdin=-1, stdout=-1, bufsize=0)
+    program.stdout.readline(), cluster.fault("pause 4"), program.stdin.write(b"\n")
     took = float(program.stdout.readline())
     print(f"the fork took {took:.2f} s")
     return took > 1.5 and "a fork waited for a volume in which the process has no open file"
 
 
-main(case)
+check(case)

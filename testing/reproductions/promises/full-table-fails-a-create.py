@@ -3,9 +3,11 @@
 
 No fault. Under the library, a process keeps 16,500 files open, in three volumes. It then creates a new name with O_EXCL, which must succeed.
 With 16,000 files the trigger is left out."""
+import subprocess
 import sys
 
-from small_cluster import *
+from rig import EMBERFS, emberfs
+from small import Small, check
 
 PROGRAM = """
 import os, resource, sys
@@ -21,10 +23,10 @@ except OSError as error:
 
 
 def case():
-    cluster = Cluster()
+    cluster = Small()
     for name in range(3):
-        assert not cluster.emberfs("volume", "create", "--primary", 1, "--replicas", "2,3", f"{cluster.mount(1)}/{name}").returncode
-    return subprocess.check_output([cluster.binary, "exec", "--", sys.executable, "-c", PROGRAM, cluster.mount(1), *(sys.argv[3:] or ["16500"])], text=True).strip()
+        assert not emberfs("volume", "create", "--primary", 1, "--replicas", "2,3", f"{cluster.mount(1)}/{name}").returncode
+    return subprocess.check_output([EMBERFS, "exec", "--", sys.executable, "-c", PROGRAM, cluster.mount(1), *(sys.argv[3:] or ["16500"])], text=True).strip()
 
 
-main(case)
+check(case)

@@ -5,8 +5,11 @@ On the bare mount, one thread makes the first `sendfile` from a descriptor while
 The flag must stay set. So that the two always meet, the second thread traces the invalidator, and sets its flag
 just as the gate is about to set flags of its own. With `unrelated` the sender is a process of one thread, whose parent
 does not have the descriptor."""
-import os, subprocess, sys
-from small_cluster import *
+import os
+import subprocess
+import sys
+
+from small import Small, check
 
 PROGRAM = r'''
 #define _GNU_SOURCE
@@ -74,7 +77,7 @@ int main(int count, char **arguments) {
 
 
 def case():
-    cluster = Cluster()
+    cluster = Small()
     program = cluster.dir + "/program"
     subprocess.run(["cc", "-O1", "-pthread", "-xc", "-o", program, "-"], input=PROGRAM.encode(), check=True)
     file = os.open(cluster.mount(2) + "/file", os.O_RDWR | os.O_CREAT)
@@ -85,4 +88,4 @@ def case():
     return held != b"first\nlater\n" and f"a write overwrote an fsynced record, and the file holds {held}"
 
 
-main(case)
+check(case)

@@ -3,9 +3,11 @@
 
 No fault. A program lowers its limit on descriptors, closes every number below it, opens paths with O_PATH | O_NOFOLLOW, and sets
 the limit again. All those descriptors must still be open. With `no-closing` the trigger is left out."""
+import subprocess
 import sys
 
-from small_cluster import *
+from rig import EMBERFS
+from small import Small, check
 
 PROGRAM = """
 import contextlib, os, resource, sys
@@ -20,9 +22,9 @@ print(*[fd for fd in own if not os.path.exists(f"/proc/self/fd/{fd}")])
 
 
 def case():
-    cluster = Cluster()
-    closed = subprocess.check_output([cluster.binary, "exec", "--", sys.executable, "-c", PROGRAM, cluster.mount(1), *sys.argv[3:]], text=True).strip()
+    cluster = Small()
+    closed = subprocess.check_output([EMBERFS, "exec", "--", sys.executable, "-c", PROGRAM, cluster.mount(1), *sys.argv[3:]], text=True).strip()
     return closed and f"the library has closed the program's descriptor {closed}"
 
 
-main(case)
+check(case)

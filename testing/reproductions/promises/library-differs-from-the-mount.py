@@ -2,9 +2,12 @@
 """library-differs-from-the-mount.py BINARIES NEW_SCRATCH_DIRECTORY CASE...
 
 No fault. Calls through libc must do under the library what they do on the mount. The cases are link, socket, stack, stopped, stopped-holder, below-link, o-path, empty-path, access, changes, wrong-file and not-a-socket."""
+import os
+import subprocess
 import sys
 
-from small_cluster import *
+from rig import EMBERFS
+from small import Small, check
 
 START = """
 import ctypes, errno, fcntl, os, signal, socket, sys, threading, time
@@ -86,7 +89,7 @@ assert ctypes.CDLL(None, use_errno=True).sendto(fd, b"x", 1, 0, None, 0) < 0 and
 
 
 def case():
-    cluster = Cluster()
+    cluster = Small()
 
     def fails(name, *prefix):
         here, there = (f"{cluster.mount(node)}/{name}{len(prefix)}" for node in (1, 2))
@@ -94,7 +97,7 @@ def case():
         return subprocess.run([*prefix, sys.executable, "-c", START + CASES[name], here, there]).returncode
 
     assert not any(map(fails, sys.argv[3:])), "a case fails without the library"
-    return ", ".join(name for name in sys.argv[3:] if fails(name, cluster.binary, "exec", "--"))
+    return ", ".join(name for name in sys.argv[3:] if fails(name, EMBERFS, "exec", "--"))
 
 
-main(case)
+check(case)

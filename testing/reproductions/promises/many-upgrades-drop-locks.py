@@ -3,9 +3,13 @@
 
 No fault. Under the library, each of 200 threads opens a file of its own, takes an fcntl lock on it and calls fdopen. Another machine
 must be refused every one of those locks. With 60 threads, or with `bare`, the trigger is left out."""
-import fcntl, sys
+import fcntl
+import os
+import subprocess
+import sys
 
-from small_cluster import *
+from rig import EMBERFS, WORK
+from small import Small, check
 
 PROGRAM = r"""
 #include <assert.h>
@@ -51,10 +55,10 @@ def is_free(path):
 
 
 def case():
-    cluster, threads = Cluster(), int((sys.argv[3:] or [200])[0])
-    program = cluster.dir + "/../program"
+    cluster, threads = Small(), int((sys.argv[3:] or [200])[0])
+    program = WORK + "/program"
     subprocess.run(["cc", "-xc", "-pthread", "-o", program, "-"], input=PROGRAM, text=True, check=True)
-    prefix = [] if "bare" in sys.argv[4:] else [cluster.binary, "exec", "--"]
+    prefix = [] if "bare" in sys.argv[4:] else [EMBERFS, "exec", "--"]
     for turn in range(3):
         os.mkdir(f"{cluster.mount(1)}/{turn}")
         with subprocess.Popen([*prefix, program, f"{cluster.mount(3)}/{turn}", str(threads)], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
@@ -63,4 +67,4 @@ def case():
                 return f"in round {turn}, another machine got {free} of the {threads} locks, and their holder was told nothing"
 
 
-main(case)
+check(case)

@@ -5,8 +5,14 @@ A directory of the mount is the lower layer of an overlay. Root without capabili
 changes the mode of its own file of mode 000. That must succeed, as it does with a lower layer on tmpfs.
 With `anothers`, it opens for writing a file of mode 622 that another user owns.
 With `idmapped`, an ordinary user does that, on nodes with `idmapped_mounts`."""
+import ctypes
+import os
 import struct
-from small_cluster import *
+import subprocess
+import sys
+
+from rig import exit_status, fork
+from small import Small, check
 
 IS_IDMAPPED = sys.argv[3:] == ["idmapped"]
 IS_ANOTHERS = sys.argv[3:] == ["anothers"] or IS_IDMAPPED
@@ -32,11 +38,11 @@ def errno_with(lower, top):
     os.chmod(lower + "/file", 0o622 if IS_ANOTHERS else 0)
     options = f"lowerdir={lower},upperdir={top}/upper,workdir={top}/work"
     subprocess.run(["mount", "-t", "overlay", "-o", options, "overlay", top + "/merged"], check=True)
-    return finish(spawn(change_mode, top + "/merged/file"), 60)
+    return exit_status(fork(change_mode, top + "/merged/file"), 60)
 
 
 def case():
-    cluster = Cluster("--idmapped-mounts") if IS_IDMAPPED else Cluster()
+    cluster = Small("--idmapped-mounts") if IS_IDMAPPED else Small()
     local = cluster.dir + "/local"
     os.mkdir(local)
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", local], check=True)
@@ -46,4 +52,4 @@ def case():
     return errno and f"the call gave: {os.strerror(errno)}"
 
 
-main(case)
+check(case)

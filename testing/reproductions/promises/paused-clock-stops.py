@@ -13,9 +13,19 @@ With `reopen`, a shell opens a replaced mailbox for appending, and its child del
 With `defer`, processes under `--defer` each get an old answer, which they must not live to tell.
 With `detect`, the machine has `detect_pauses`, and a file stands in for KVM's records. It is skipped except in a KVM guest.
 With `detect control` those records never change, and the case must fail."""
-import errno, fcntl, os, re, signal, struct, subprocess, sys, threading, time
-import small_cluster
-from small_cluster import *
+import errno
+import fcntl
+import os
+import re
+import signal
+import struct
+import subprocess
+import sys
+import threading
+import time
+
+from rig import EMBERFS, WORK, Cluster, emberfs, eventually
+from small import Small, check
 
 DETECTS = "detect" in sys.argv[3:]
 HYPERVISOR = r"""
@@ -106,36 +116,35 @@ def ask(process, when):
 
 def make_guest(cluster, node):
     """Returns the environment of the machine's processes, and the file that says how much time their clock has skipped."""
-    scratch = small_cluster.SCRATCH
-    skipped = f"{scratch}/skipped{node}"
+    skipped = f"{WORK}/skipped{node}"
     open(skipped, "wb").write(bytes(8))
-    guest = os.environ | {"LD_PRELOAD": scratch + "/hypervisor.so", "SKIPPED": skipped}
+    guest = os.environ | {"LD_PRELOAD": WORK + "/hypervisor.so", "SKIPPED": skipped}
     config = f"{cluster.dir}/node/{node}/config.toml"
     text = open(config).read()
     if DETECTS:
-        guest["RECORDS"] = f"{scratch}/{node}[vvar_vclock]"
+        guest["RECORDS"] = f"{WORK}/{node}[vvar_vclock]"
         open(guest["RECORDS"], "wb").write(struct.pack("I", 2).ljust(8192, b"\0"))
         text = "detect_pauses = true\n" + re.sub("(?m)^detect_pauses.*", "", text)
     if DETECTS or "control" not in sys.argv[3:]:
         open(config, "w").write(text.replace("through_pauses = true", "through_pauses = false"))
-    cluster.as_in_production(node, guest)
+    cluster.allow_reloads(node, guest)
     return guest, skipped
 
 
 def pause(cluster, node):
     guest, skipped = make_guest(cluster, node)
     here, there = f"{cluster.mount(node)}/{node}", f"{cluster.mount(2)}/{node}"
-    assert node != 1 or wait_for(lambda: not cluster.emberfs("volume", "move", cluster.mount(2), "--to", 1).returncode, 30)
+    assert node != 1 or eventually(lambda: not emberfs("volume", "move", cluster.mount(2), "--to", 1).returncode, 30)
     top = f"{cluster.mount(1)}/{node}"  # A write from elsewhere would take a lease, whose recall keeps the reader from getting one.
     os.makedirs(top + "/folder"), save(top + "/mail", "old"), save(top + "/folder/mail", "old"), save(top + "/lock", "")
     command = [sys.executable, "-B", os.path.abspath(__file__), "reader", here]
     readers = {way: subprocess.Popen(prefix + command, env=guest, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-               for way, prefix in [("the mount", []), ("the library", [cluster.binary, "exec"])]}
+               for way, prefix in [("the mount", []), ("the library", [EMBERFS, "exec"])]}
     for process in [*readers.values()] * 3:
         assert len(ask(process, "before").readline().split()) == 5
 
     pids = [*cluster.pids(node).values(), *(process.pid for process in readers.values())]
-    cluster.dev("cut", node)
+    cluster.fault(f"cut {node}")
     [os.kill(pid, signal.SIGSTOP) for pid in pids]
     time.sleep(0.05)
     began = time.monotonic_ns()
@@ -153,8 +162,8 @@ def pause(cluster, node):
     answers = {way: answer.readline() for way, answer in answers.items()}
     assert all(answers.values()), "a reader has failed"
 
-    os.rename(cluster.dir + "/map.away", cluster.dir + "/map"), cluster.dev("heal", node)
-    assert wait_for(lambda: os.path.exists(here + "/new"), 30), "the node did not rejoin"
+    os.rename(cluster.dir + "/map.away", cluster.dir + "/map"), cluster.fault(f"heal {node}")
+    assert eventually(lambda: os.path.exists(here + "/new"), 30), "the node did not rejoin"
     assert open(here + "/mail").read() == "newer"
     return [f"node {node}, through {way}: {old.strip()}" for way, old in answers.items() if old.strip()]
 
@@ -181,20 +190,20 @@ def copy_after_pause(cluster, node):
 
 def reopen_after_pause(cluster: Cluster) -> str | None:
     guest, skipped = make_guest(cluster, 1)
-    assert wait_for(lambda: not cluster.emberfs("volume", "move", cluster.mount(2), "--to", 1).returncode, 30)
+    assert eventually(lambda: not emberfs("volume", "move", cluster.mount(2), "--to", 1).returncode, 30)
     here, there = cluster.mount(1) + "/inbox", cluster.mount(2) + "/inbox"
     save(here, "")
     script = ": >>$0; sleep 1; echo; read; exec 3>>$0; echo; read; dd of=/dev/fd/3 conv=fsync <<<mail"
-    shell = subprocess.Popen([cluster.binary, "exec", "bash", "-c", script, here], env=guest, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    shell = subprocess.Popen([EMBERFS, "exec", "bash", "-c", script, here], env=guest, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     assert shell.stdout and shell.stdout.readline()
     pids = cluster.pids(1).values()
-    cluster.dev("cut", 1)
+    cluster.fault("cut 1")
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     time.sleep(0.05)
     began = time.monotonic_ns()
     time.sleep(4.5)
-    assert wait_for(lambda: os.path.exists(there), 30), "no node took over"
+    assert eventually(lambda: os.path.exists(there), 30), "no node took over"
     os.rename(there, there + ".old")
     save(there, "")
     open(skipped, "r+b", buffering=0).write(struct.pack("q", time.monotonic_ns() - began))
@@ -203,30 +212,30 @@ def reopen_after_pause(cluster: Cluster) -> str | None:
         os.kill(pid, signal.SIGCONT)
     ask(shell, "open").readline()
     os.rename(cluster.dir + "/map.away", cluster.dir + "/map")
-    cluster.dev("heal", 1)
-    assert wait_for(lambda: os.path.exists(here + ".old"), 30), "the node did not rejoin"
+    cluster.fault("heal 1")
+    assert eventually(lambda: os.path.exists(here + ".old"), 30), "the node did not rejoin"
     shell.communicate("deliver\n", 60)
     return "mail was synced into the replaced file" if os.path.getsize(there + ".old") else None
 
 
 def defer_over_pause(cluster: Cluster) -> str | None:
     guest, skipped = make_guest(cluster, 1)
-    assert wait_for(lambda: not cluster.emberfs("volume", "move", cluster.mount(2), "--to", 1).returncode, 30)
+    assert eventually(lambda: not emberfs("volume", "move", cluster.mount(2), "--to", 1).returncode, 30)
     here, there = cluster.mount(1) + "/mail", cluster.mount(2) + "/mail"
     save(here, "old")
     calls = ["os.pread(fd, 9, 0) == b'old'", "os.fstat(fd).st_size == 3", "os.stat(path).st_size == 3", "not os.access(path + '2', 0)"]
     script = "import os, sys; fd = os.open(path := sys.argv[1], os.O_RDWR)\nwhile os.read(0, 9): os.write(1, b'%d' % eval(sys.argv[2]))"
-    command = [cluster.binary, "exec", "--defer", sys.executable, "-Sc", script, here]
+    command = [EMBERFS, "exec", "--defer", sys.executable, "-Sc", script, here]
     readers = [subprocess.Popen([*command, it], env=guest, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) for it in calls]
     assert all(ask(it, "before").read(1) == "1" for it in readers)
     pids = [*cluster.pids(1).values(), *(it.pid for it in readers)]
-    cluster.dev("cut", 1)
+    cluster.fault("cut 1")
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     time.sleep(0.05)
     began = time.monotonic_ns()
     time.sleep(4.5)
-    assert wait_for(lambda: os.path.exists(there), 30), "no node took over"
+    assert eventually(lambda: os.path.exists(there), 30), "no node took over"
     save(there, "newer"), save(there + "2", "")
     open(skipped, "r+b", buffering=0).write(struct.pack("q", time.monotonic_ns() - began))
     os.rename(cluster.dir + "/map", cluster.dir + "/map.away")
@@ -242,8 +251,8 @@ def case():
     sources = "/sys/devices/system/clocksource/clocksource0/available_clocksource"
     if DETECTS and ("kvm-clock" not in open(sources).read() or "[vvar_vclock]" not in open("/proc/self/maps").read()):
         return None
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", small_cluster.SCRATCH + "/hypervisor.so"], input=HYPERVISOR, text=True, check=True)
-    cluster = Cluster("--nodes", "4")
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", WORK + "/hypervisor.so"], input=HYPERVISOR, text=True, check=True)
+    cluster = Small("--nodes 4")
     if "copy" in sys.argv[3:]:
         return copy_after_pause(cluster, 4)
     if "reopen" in sys.argv[3:]:
@@ -254,4 +263,4 @@ def case():
     return stale and "old answers after the pause, on " + "; ".join(stale)
 
 
-reader(sys.argv[2]) if sys.argv[1:2] == ["reader"] else main(case)
+reader(sys.argv[2]) if sys.argv[1:2] == ["reader"] else check(case)

@@ -3,8 +3,13 @@
 
 A node with no copy of the volume is writing a file when it falls silent. The primary is reloaded 0.1 s later, and all three copies are sound.
 A replica's node then reads that file, and keeps writing another. Neither call may fail. The third argument leaves out one of the two events."""
-import os, signal, sys, time
-from small_cluster import *
+import os
+import signal
+import sys
+import time
+
+from rig import connect_library, emberfs, eventually, exit_status, fork
+from small import Small, check
 
 
 def keep_writing(path, until, is_synced):
@@ -26,20 +31,20 @@ def read(path):
 
 
 def case():
-    cluster = Cluster("--nodes", "4")
-    cluster.as_in_production(1)
-    assert not cluster.emberfs("volume", "create", "--primary", 1, "--replicas", "2,3", cluster.mount(1) + "/v").returncode
-    assert wait_for(lambda: not cluster.emberfs("status", "--cluster", cluster.mount(1)).returncode, 30)
+    cluster = Small("--nodes 4")
+    cluster.allow_reloads(1)
+    assert not emberfs("volume", "create", "--primary", 1, "--replicas", "2,3", cluster.mount(1) + "/v").returncode
+    assert eventually(lambda: not emberfs("status", "--cluster", cluster.mount(1)).returncode, 30)
     primary, silent, until = cluster.pids(1)["daemon"], cluster.pids(4)["daemon"], time.monotonic() + 10
-    spawn(keep_writing, cluster.mount(4) + "/v/leased", until, False)
-    writer = spawn(keep_writing, cluster.mount(2) + "/v/other", until, True)
+    fork(keep_writing, cluster.mount(4) + "/v/leased", until, False)
+    writer = fork(keep_writing, cluster.mount(2) + "/v/other", until, True)
     time.sleep(2)
     "no-pause" in sys.argv or os.kill(silent, signal.SIGSTOP)
     time.sleep(0.1)
     "no-reload" in sys.argv or os.kill(primary, signal.SIGTERM)
-    ends = finish(spawn(read, cluster.mount(2) + "/v/leased"), 30), finish(writer, 30)
+    ends = exit_status(fork(read, cluster.mount(2) + "/v/leased"), 30), exit_status(writer, 30)
     os.kill(silent, signal.SIGCONT)
     return any(ends) and f"the reader and the writer ended with the errors {ends}"
 
 
-main(case)
+check(case)

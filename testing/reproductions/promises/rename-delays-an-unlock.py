@@ -3,9 +3,11 @@
 
 No fault. Under the library, one thread repeats open, flock(LOCK_EX | LOCK_NB) and close on a file that nobody else uses. Other threads, of low priority, rename
 a file outside the mount. No flock may be refused, since the close before it has released the only lock."""
+import subprocess
 import sys
 
-from small_cluster import *
+from rig import EMBERFS, WORK
+from small import Small, check
 
 PROGRAM = r"""
 #define _GNU_SOURCE
@@ -38,10 +40,10 @@ int main(int count, char **words) {
 
 
 def case():
-    cluster = Cluster()
-    program = cluster.dir + "/../program"
+    cluster = Small()
+    program = WORK + "/program"
     subprocess.run(["cc", "-xc", "-pthread", "-o", program, "-"], input=PROGRAM, text=True, check=True)
-    return subprocess.check_output([cluster.binary, "exec", "--", program, cluster.mount(1) + "/file", *sys.argv[3:]], text=True)
+    return subprocess.check_output([EMBERFS, "exec", "--", program, cluster.mount(1) + "/file", *sys.argv[3:]], text=True)
 
 
-main(case)
+check(case)

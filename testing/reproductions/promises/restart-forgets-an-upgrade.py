@@ -4,9 +4,15 @@
 Under the library, one thread upgrades a descriptor, and a seccomp filter holds it up just before it closes its temporary copy. Another process makes
 OTHER_UPGRADES upgrades, and the daemon restarts. A second thread then opens the same file and locks it, and the first goes on. Either the lock holds, or
 its holder is fenced. With `close`, the second thread first opens and closes a stream on the file. With `early`, it locks before the restart."""
-import fcntl, signal, sys
+import fcntl
+import os
+import signal
+import subprocess
+import sys
+import time
 
-from small_cluster import *
+from rig import EMBERFS, WORK, eventually
+from small import Small, check
 
 PROGRAM = r"""
 #define _GNU_SOURCE
@@ -70,9 +76,9 @@ int main(int count, char **words) {
 
 
 def case():
-    cluster, (fault, others) = Cluster(), sys.argv[3:5]
-    cluster.as_in_production(3)
-    program, top, library = cluster.dir + "/../program", cluster.mount(3), [cluster.binary, "exec", "--"]
+    cluster, (fault, others) = Small(), sys.argv[3:5]
+    cluster.allow_reloads(3)
+    program, top, library = WORK + "/program", cluster.mount(3), [EMBERFS, "exec", "--"]
     subprocess.run(["cc", "-xc", "-pthread", "-o", program, "-"], input=PROGRAM, text=True, check=True)
     open(top + "/file", "w").close(), open(top + "/other", "w").close()
     words = [program, top + "/file", str("close" in sys.argv[5:]), str("early" in sys.argv[5:])]
@@ -86,8 +92,8 @@ def case():
         pids = cluster.pids(3)
         for role in ("daemon", "invalidator") if fault == "reload" else ("daemon",):
             os.kill(pids[role], signal.SIGTERM if fault == "reload" else signal.SIGKILL)
-        assert wait_for(lambda: cluster.pids(3).get("daemon") not in (None, pids["daemon"]), 20)
-        assert wait_for(lambda: os.path.exists(top + "/file"), 20)
+        assert eventually(lambda: cluster.pids(3).get("daemon") not in (None, pids["daemon"]), 20)
+        assert eventually(lambda: os.path.exists(top + "/file"), 20)
     assert step() == b"locked\n"
     with open(cluster.mount(2) + "/file", "r+") as file:
         try:
@@ -100,4 +106,4 @@ def case():
         print("the holder is fenced")
 
 
-main(case)
+check(case)

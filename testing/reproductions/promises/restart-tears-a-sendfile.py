@@ -7,7 +7,8 @@ import os
 import socket
 import sys
 
-from small_cluster import Cluster, main, spawn, wait_for
+from rig import emberfs, eventually, fork
+from small import Small, check
 
 SIZE = (1 << 20) - 4096
 
@@ -17,20 +18,20 @@ def send(path: str, to: socket.socket) -> None:
 
 
 def case() -> str | None:
-    cluster = Cluster()
-    cluster.as_in_production(2)
+    cluster = Small()
+    cluster.allow_reloads(2)
     writer = os.open(cluster.mount(1) + "/file", os.O_WRONLY | os.O_CREAT | os.O_SYNC)
     os.pwrite(writer, b"a" * SIZE, 0)
     ours, theirs = socket.socketpair()
     theirs.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
-    spawn(send, cluster.mount(2) + "/file", theirs)
+    fork(send, cluster.mount(2) + "/file", theirs)
     theirs.close()
     sent = ours.recv(1)
     if sys.argv[3] == "reload":
         old = cluster.pids(2)["daemon"]
         os.kill(old, 15)
-        assert wait_for(lambda: cluster.pids(2).get("daemon", old) != old, 30)
-        assert wait_for(lambda: not cluster.emberfs("status", cluster.mount(2)).returncode, 30)
+        assert eventually(lambda: cluster.pids(2).get("daemon", old) != old, 30)
+        assert eventually(lambda: not emberfs("status", cluster.mount(2)).returncode, 30)
     os.pwrite(writer, b"b" * SIZE, 0)
     sent += ours.makefile("rb").read()
     if len(set(sent)) == 1:
@@ -38,4 +39,4 @@ def case() -> str | None:
     return f"one call sent {sent.count(b'a')} bytes of one write and {sent.count(b'b')} of the next"
 
 
-main(case)
+check(case)

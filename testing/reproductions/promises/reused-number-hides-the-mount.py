@@ -3,9 +3,10 @@
 
 Under the library, a descriptor's number passes from a file outside the mount to one on it, by calls that the library does not see.
 The calls that only the library gets right must still treat the descriptor as one on the mount."""
-import sys
+import subprocess
 
-from small_cluster import *
+from rig import EMBERFS, WORK, emberfs
+from small import Small, check
 
 PROGRAM = r"""
 #define _GNU_SOURCE
@@ -51,11 +52,11 @@ int main(int count, char **words) {
 
 
 def case():
-    cluster = Cluster()
-    program, top = cluster.dir + "/../program", cluster.mount(1) + "/v"
+    cluster = Small()
+    program, top = WORK + "/program", cluster.mount(1) + "/v"
     subprocess.run(["cc", "-xc", "-o", program, "-"], input=PROGRAM, text=True, check=True)
-    assert not cluster.emberfs("volume", "create", "--primary", 1, "--replicas", "2,3", top).returncode
-    child = subprocess.Popen([cluster.binary, "exec", "--", program, top], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    assert not emberfs("volume", "create", "--primary", 1, "--replicas", "2,3", top).returncode
+    child = subprocess.Popen([EMBERFS, "exec", "--", program, top], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
     def lines_before(last):
         line = child.stdout.readline()
@@ -63,9 +64,9 @@ def case():
         return [] if line == last + "\n" else [line.strip(), *lines_before(last)]
 
     complaints = lines_before("cut")
-    cluster.dev("cut", 1)
+    cluster.fault("cut 1")
     print(file=child.stdin, flush=True)
     return " ".join(complaints + lines_before("end"))
 
 
-main(case)
+check(case)

@@ -3,9 +3,12 @@
 
 No fault. Under the library, one thread calls `syscall(SYS_getppid)` or opens a loop of symbolic links, so the library looks at every descriptor. A seccomp filter holds it up at one
 of them, as a busy processor could. Another thread closes that descriptor, which has a flock, and opens and locks the file again. Nobody else has it open, so that must succeed."""
+import os
+import subprocess
 import sys
 
-from small_cluster import *
+from rig import EMBERFS, WORK
+from small import Small, check
 
 PROGRAM = r"""
 #define _GNU_SOURCE
@@ -57,12 +60,12 @@ int main(int count, char **words) {
 
 
 def case():
-    cluster = Cluster()
-    program, loop = cluster.dir + "/../program", cluster.dir + "/../loop"
+    cluster = Small()
+    program, loop = WORK + "/program", WORK + "/loop"
     subprocess.run(["cc", "-xc", "-pthread", "-o", program, "-"], input=PROGRAM, text=True, check=True)
     os.symlink("loop", loop)
     more = {"syscall": [], "loop": [loop]}[sys.argv[3]]
-    return subprocess.check_output([cluster.binary, "exec", "--", program, cluster.mount(1) + "/file", *more], text=True)
+    return subprocess.check_output([EMBERFS, "exec", "--", program, cluster.mount(1) + "/file", *more], text=True)
 
 
-main(case)
+check(case)

@@ -5,9 +5,12 @@ With 65,534 other copies in between, the sequence number wraps.
 
 No fault. Under the library, one thread does what makes the library look at every descriptor. A seccomp filter delays it before and after one fcntl, as a busy processor could,
 and leaves the result as it is. Meanwhile another thread closes a copy of a descriptor, makes the copy again with dup, and locks the file. That lock must hold, and the descriptor must work."""
-import fcntl, sys
+import fcntl
+import subprocess
+import sys
 
-from small_cluster import *
+from rig import EMBERFS, WORK
+from small import Small, check
 
 PROGRAM = r"""
 #define _GNU_SOURCE
@@ -76,11 +79,11 @@ int main(int count, char **arguments) {
 
 
 def case():
-    cluster = Cluster()
-    program, top = cluster.dir + "/../program", cluster.mount(1)
+    cluster = Small()
+    program, top = WORK + "/program", cluster.mount(1)
     subprocess.run(["cc", "-xc", "-pthread", "-o", program, "-"], input=PROGRAM, text=True, check=True)
     words = [program, top + "/file", (sys.argv[3:] or ["spawn"])[0], (sys.argv[4:] or ["0"])[0]]
-    holder = subprocess.Popen([cluster.binary, "exec", "--", *words], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    holder = subprocess.Popen([EMBERFS, "exec", "--", *words], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     assert (error := holder.stdout.readline()), "the program has died"
     complaints = [f"a write to an open descriptor gave '{error.strip()}'"] if error.strip() else []
     with open(cluster.mount(2) + "/file", "r+") as file:
@@ -92,4 +95,4 @@ def case():
     return ", and ".join(complaints)
 
 
-main(case)
+check(case)

@@ -4,9 +4,11 @@
 Under the library, a program reads a file outside the mount through stdio, and closes it. It then writes a file on the mount through stdio,
 and calls syncfs while its node is cut off. The node then dies. If syncfs has returned 0, the other nodes must have the data.
 With `no-reuse` the first stream stays open, so that its number is not used again."""
+import subprocess
 import sys
 
-from small_cluster import *
+from rig import EMBERFS, WORK, emberfs, first_result
+from small import Small, check
 
 PROGRAM = r"""
 #define _GNU_SOURCE
@@ -36,19 +38,19 @@ def read(path):
 
 
 def case():
-    cluster = Cluster()
-    program, path = cluster.dir + "/../program", cluster.mount(1) + "/v/file"
+    cluster = Small()
+    program, path = WORK + "/program", cluster.mount(1) + "/v/file"
     subprocess.run(["cc", "-xc", "-o", program, "-"], input=PROGRAM, text=True, check=True)
-    assert not cluster.emberfs("volume", "create", "--primary", 1, "--replicas", "2,3", cluster.mount(1) + "/v").returncode
-    writer = subprocess.Popen([cluster.binary, "exec", "--", program, path, *sys.argv[3:]], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    assert not emberfs("volume", "create", "--primary", 1, "--replicas", "2,3", cluster.mount(1) + "/v").returncode
+    writer = subprocess.Popen([EMBERFS, "exec", "--", program, path, *sys.argv[3:]], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
     assert writer.stdout.readline() == b"open\n"
-    cluster.dev("cut", 1)
+    cluster.fault("cut 1")
     writer.stdin.write(b"\n")
     result = int(writer.stdout.readline())
-    cluster.dev("kill", 1)
-    [found] = wait_for(lambda: read(cluster.mount(2) + "/v/file"), 30)
+    cluster.fault("kill 1")
+    [found] = first_result(lambda: read(cluster.mount(2) + "/v/file"), 30)
     print(f"syncfs gave {result}, and the other nodes have {found!r}")
     return result == 0 and found != "mail" and "a write that syncfs had confirmed was lost with one node"
 
 
-main(case)
+check(case)

@@ -4,8 +4,10 @@
 No fault. Under the library, one thread upgrades every descriptor, and a seccomp filter holds it up just as it closes its temporary copy of a file.
 Meanwhile another thread closes that file, opens it again and locks it. Another machine must then be refused the lock."""
 import fcntl
+import subprocess
 
-from small_cluster import *
+from rig import EMBERFS, WORK
+from small import Small, check
 
 PROGRAM = r"""
 #define _GNU_SOURCE
@@ -60,11 +62,11 @@ int main(int count, char **words) {
 
 
 def case():
-    cluster = Cluster()
-    program = cluster.dir + "/../program"
+    cluster = Small()
+    program = WORK + "/program"
     subprocess.run(["cc", "-xc", "-pthread", "-o", program, "-"], input=PROGRAM, text=True, check=True)
     open(cluster.mount(1) + "/file", "w").close()
-    holder = subprocess.Popen([cluster.binary, "exec", "--", program, cluster.mount(1) + "/file"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    holder = subprocess.Popen([EMBERFS, "exec", "--", program, cluster.mount(1) + "/file"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert holder.stdout.readline() == b"holding\n"
     with open(cluster.mount(2) + "/file", "r+") as file:
         try:
@@ -74,4 +76,4 @@ def case():
     return "another machine got the lock, and its holder was told nothing"
 
 
-main(case)
+check(case)

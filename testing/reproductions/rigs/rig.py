@@ -1,10 +1,11 @@
 """What the cases of several areas share.
 
-A case runs in mount, network and pid namespaces of its own, on a tmpfs over WORK. So it can reach only
-its own servers, and its processes, mounts and files end with it. Set VERBOSE=1 to see every command.
+A case runs in mount, network and pid namespaces of its own, on a tmpfs over WORK unless it asks for the disk. So it
+can reach only its own servers, and its processes, mounts and files end with it. Set VERBOSE=1 to see every command.
 """
 
 import ast
+import ctypes
 import glob
 import json
 import os
@@ -18,9 +19,12 @@ import sys
 import threading
 import time
 import traceback
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 LIMIT_S = 175
+POLL_S = 0.05
 HERE = Path(__file__).resolve().parent
 PROJECT = HERE.parents[2]
 CONTROL = "--control" in sys.argv
@@ -30,6 +34,7 @@ if len(WORDS) < 2:
     sys.exit(2)
 BINARIES, WORK = map(os.path.abspath, WORDS[:2])
 VARIANT = "".join(WORDS[2:])
+EMBERFS = f"{WORK}/bin/emberfs"
 LIBRARY = {"LD_PRELOAD": f"{WORK}/bin/libemberfs_preload.so"}
 
 
@@ -41,12 +46,17 @@ class Missed(SetupFailed):
     """The product did nothing wrong, but the case lost a race, so that its fault came too early or too late."""
 
 
-def main(case, tools=""):
-    """Runs case(), which returns whether the product is right, and the figure that says so."""
+def main(case, tools="", limit=None, poll=POLL_S, on_disk=False):
+    """Runs case(), which returns whether the product is right, and the figure that says so.
+
+    `poll` is the pause between a wait's attempts. With `on_disk` WORK is not a tmpfs, so nodes flush, and wait for reads.
+    """
+    global POLL_S
     if not os.environ.get("IN_RIG"):
-        sys.exit(enter_namespaces(tools))
+        sys.exit(enter_namespaces(tools, limit or LIMIT_S, on_disk))
+    POLL_S = poll
     try:
-        furnish()
+        furnish(on_disk)
         is_right, figure = case()
         code = 10 if is_right else 11
     except Exception as error:
@@ -55,36 +65,56 @@ def main(case, tools=""):
             print(f"--- {log}", *Path(log).read_text(errors="replace").splitlines()[-6:], sep="\n")
         code, figure = 12 if isinstance(error, Missed) else 2, "no set-up: " + " ".join(str(error).split())[:300]
     print(figure, flush=True)
+    if on_disk:
+        for mount in glob.glob(f"{WORK}/dev/mnt/[0-9]*"):  # Closing a file on a hung mount would wait for ever.
+            ctypes.CDLL(None).umount2(mount.encode(), 3)  # MNT_FORCE | MNT_DETACH
     os._exit(code)
 
 
-def enter_namespaces(tools):
+def check(case: Callable[[], str | list[str] | None], **options: Any) -> None:
+    """As `main`, for a case that returns what went wrong: a complaint, a list of them, or nothing."""
+
+    def judged() -> tuple[bool, str]:
+        found = case() or []
+        complaints = [found] if isinstance(found, str) else found
+        return not complaints, "\n".join(f"BUG: {it}" for it in complaints) or "ok"
+
+    main(judged, **options)
+
+
+def enter_namespaces(tools, limit, on_disk):
     missing = [tool for tool in f"unshare ip {BINARIES}/emberfs {tools}".split() if not shutil.which(tool)]
     if missing or os.geteuid():
         print("no set-up: this needs", ", ".join(missing) or "root")
         return 2
     is_new = not os.path.exists(WORK)
+    if on_disk and not is_new:
+        print(f"no set-up: {WORK} must not exist yet")
+        return 2
     try:
         os.makedirs(WORK, exist_ok=True)
         code = subprocess.call(
             ["unshare", "-mnpf", "--kill-child", "--mount-proc", sys.executable, "-Bu", *sys.argv],
             env=os.environ | {"IN_RIG": "1"},
-            timeout=LIMIT_S,
+            timeout=limit,
         )
     except (OSError, subprocess.TimeoutExpired) as error:
-        print("no set-up:", error if isinstance(error, OSError) else f"not finished in {LIMIT_S} s")
+        print("no set-up:", error if isinstance(error, OSError) else f"not finished in {limit} s")
         code = 2
-    if is_new and os.path.isdir(WORK):
+    if on_disk:
+        shutil.rmtree(WORK, ignore_errors=True)
+    elif is_new and os.path.isdir(WORK):
         os.rmdir(WORK)
     return {10: 0, 11: 1, 12: 3}.get(code, 2)  # So a crash of Python or of unshare is never taken for a verdict.
 
 
-def furnish():
+def furnish(on_disk):
     os.umask(0o022)
     os.chdir(BINARIES)
+    cover = "true" if on_disk else f"mount -t tmpfs -o size=14g,mode=755 work {WORK}"
     must(
         f"ip link set lo up && mount -t tmpfs shm /dev/shm && mkdir -p {WORK} && "
-        f"mount -t tmpfs -o size=14g,mode=755 work {WORK} && mkdir {WORK}/bin && mount -c --bind . {WORK}/bin"
+        f"{cover} && mkdir {WORK}/bin && mount -c --bind . {WORK}/bin"
     )
     os.chdir(WORK)
     for name in list(os.environ):
@@ -126,6 +156,11 @@ def must(line, **options):
     return text
 
 
+def emberfs(*words: object, limit: float = 30) -> subprocess.CompletedProcess[str]:
+    """Runs the command without a shell, and keeps its two outputs apart."""
+    return subprocess.run([EMBERFS, *map(str, words)], capture_output=True, text=True, timeout=limit)
+
+
 def spawn(line, log, env=None):
     return subprocess.Popen(
         line.split(),
@@ -142,13 +177,36 @@ def background(work, *arguments):
     return thread
 
 
-def eventually(test, limit):
+def fork(work: Callable[..., int | None], *arguments: object) -> int:
+    """Runs the function in a child process. Its result is the exit status, and an OSError gives its number."""
+    sys.stdout.flush()
+    if not (pid := os.fork()):
+        try:
+            os._exit(work(*arguments) or 0)
+        except OSError as error:
+            os._exit(error.errno)
+        finally:
+            traceback.print_exc()
+            os._exit(255)
+    return pid
+
+
+def exit_status(pid: int, limit: float) -> int | None:
+    """Waits for a child of `fork`. Returns None if it is still running."""
+    ended = first_result(lambda: (it := os.waitpid(pid, os.WNOHANG))[0] and it, limit)
+    return os.waitstatus_to_exitcode(ended[1]) if ended else None
+
+
+def first_result(attempt: Callable[[], Any], limit: float) -> Any:
+    """Repeats the attempt until its result is true, or the time is up, and returns the last result."""
     end = time.monotonic() + limit
-    while not test():
-        if time.monotonic() > end:
-            return False
-        time.sleep(0.05)
-    return True
+    while not (result := attempt()) and time.monotonic() <= end:
+        time.sleep(POLL_S)
+    return result
+
+
+def eventually(test, limit):
+    return bool(first_result(test, limit))
 
 
 def until(what, test, limit=40):
@@ -166,6 +224,12 @@ def save(path, data):
         os.fsync(directory)
     finally:
         os.close(directory)
+
+
+def connect_library(volume: str) -> None:
+    """Gives this process a channel and an exit guard for a volume. Its changes there can then return before their commit."""
+    library = subprocess.check_output([EMBERFS, "exec", "printenv", "LD_PRELOAD"], text=True).strip()
+    ctypes.CDLL(library).unlink(os.path.abspath(volume + "/no such file").encode())
 
 
 def serves(directory):
@@ -257,8 +321,12 @@ class Cluster:
 class Dev(Cluster):
     """A cluster of `emberfs dev`."""
 
-    def __init__(self, options="", journal_mb=64):
-        process = spawn(f"emberfs dev --dir {WORK}/dev --journal-mb {journal_mb} --cache-mb 128 {options}", "dev")
+    dir = f"{WORK}/dev"
+
+    def __init__(self, options="", journal_mb=64, cache_mb=128, env=None):
+        """A size of None leaves the default."""
+        sizes = " ".join(f"--{name}-mb {mb}" for name, mb in [("journal", journal_mb), ("cache", cache_mb)] if mb)
+        self.process = process = spawn(f"emberfs dev --dir {self.dir} {sizes} {options}", "dev", env)
         until("the cluster", lambda: process.poll() is not None or re.search(b"(?m)^ready", contents("dev.log")))
         need(process.poll() is None, "`emberfs dev` has ended")
         until("a healthy cluster", lambda: self.is_healthy(1, "--cluster"))
@@ -271,6 +339,19 @@ class Dev(Cluster):
 
     def config(self, node):
         return Path(f"{WORK}/dev/node/{node}/config.toml")
+
+    def stop(self) -> None:
+        self.process.terminate()
+        self.process.wait()
+        os.remove(f"{WORK}/dev.log")
+
+    def remove(self) -> None:
+        """Makes room for another cluster."""
+        self.stop()
+        shutil.rmtree(self.dir, ignore_errors=True)
+
+    def daemon_pid(self, node: int) -> int:
+        return int(Path(f"{self.dir}/node/{node}/pid").read_text())
 
     def pids(self, node):
         """The node's supervisor, daemon and invalidator."""
@@ -288,12 +369,12 @@ class Dev(Cluster):
             for pid, (program, parent) in sorted(found.items(), reverse=True)
         }
 
-    def allow_reloads(self, node):
+    def allow_reloads(self, node, env=None):
         """Starts the node again with `restart = true`, which is the default outside `emberfs dev`."""
         os.kill(self.pids(node)["supervisor"], signal.SIGTERM)
         until("the node to stop", lambda: not self.pids(node))
         self.config(node).write_text(self.config(node).read_text().replace("restart = false", "restart = true"))
-        spawn(f"emberfs node --config {self.config(node)}", f"node{node}")
+        spawn(f"emberfs node --config {self.config(node)}", f"node{node}", env)
         until("a healthy cluster", lambda: self.is_healthy(node, "--cluster"))
 
     def begin_reload(self, node):

@@ -7,7 +7,7 @@ The variant is a list of words, joined by `-`. The fault is a cut from all until
 during which the writes are made; `crash`: the daemon is killed; `pause`: it is frozen; `reload`: it is reloaded before the cut;
 `twice`: it is killed after the cut; `restart`: the whole node restarts. `library` runs the families under the library, `guest` distrusts the clock, and `local` has node 2 lead volume b.
 Any other word picks the shapes or the kinds of lock that have it in their names. The `racing` shapes run only if they are picked,
-since they are right only if the node's search of its processes ends before their holders do. So does the `unfenced` shape, which is bug TL3s.
+since they are right only if the node's search of its processes ends before their holders do.
 `unfinalized` keeps the cluster at the last version."""
 
 import itertools
@@ -449,10 +449,37 @@ def child_of_an_opener_that_has_closed(it):
 
 
 @member(SHARED)
-def unfenced_sharer_that_closes_after_the_loss(it):
+def leaving_opener(it):
     time.sleep(0.05), it.take_by_a_child()
     yield
     it.head.ask("drop()")
+    return it.head
+
+
+@member(SHARED)
+def leaving_elder_child(it):
+    it.head.must(f"(lock := os.open({it.lock!r}, os.O_RDWR))")
+    sharer = it.head.fork(True)
+    time.sleep(0.05), it.take()
+    yield
+    sharer.ask("drop()")
+    return sharer
+
+
+@member(SHARED)
+def leaving_receiver(it):
+    other = it.top.fork()
+    time.sleep(0.05), it.take().send_lock(other), other.receive_lock()
+    yield
+    other.ask("drop()")
+    return other
+
+
+@member(SHARED)
+def leaving_opener_that_unlocks(it):
+    time.sleep(0.05), it.take_by_a_child()
+    yield
+    it.head.ask(f"give_up({it.kind!r}, {it.lock!r})"), it.head.ask("drop()")
     return it.head
 
 
@@ -733,7 +760,7 @@ def case():
     families = []
     for shape, kinds, is_member in SHAPES:
         for name, kind in ((f"{shape.__name__}.{kind}", kind) for kind in kinds):
-            is_picked = all((word in name) == (word in WORDS) for word in ("racing", "unfenced"))
+            is_picked = ("racing" in name) == ("racing" in WORDS)
             if is_picked and all(word in name for word in WORDS - FAULTS):
                 story = shape(family := Family(cluster, top, kind, name))
                 family.is_midway = next(story) is MIDWAY

@@ -4,8 +4,15 @@
 usage: many_waits_poll.py BINARIES SCRATCH [USERS]
 There are 14 users by default. With 8, hardly any wait polls.
 """
-import fcntl, os, resource, subprocess, sys, time
-from rig import Cluster, Etcd, eventually, main, must, run, save
+import fcntl
+import os
+import resource
+import subprocess
+import sys
+import time
+
+from operated import Etcd, Operated, check
+from rig import eventually, must, run, save
 
 WAITER = """
 import fcntl, os, sys, threading, time
@@ -20,7 +27,7 @@ print(flush=True); time.sleep(200)
 
 def case():
     resource.setrlimit(resource.RLIMIT_NOFILE, (8192, 8192)), must("mount -t tmpfs t /dev/shm")
-    c = Cluster(Etcd(), 3)
+    c = Operated(Etcd(), 3)
     c.start(), c.wait_healthy()
     must("emberfs volume create --primary 1 --replicas 2,3 m1/v"), c.wait_healthy()
     for n in range(8): save(f"m3/v/lock{n}", b""), fcntl.flock(os.open(f"m3/v/lock{n}", os.O_RDWR), fcntl.LOCK_EX)
@@ -35,4 +42,4 @@ def case():
     print(f"touch on node 2: exit {touch.poll()} after {took:.1f} s; another node could take the bystander's lock: {is_lost}")
     return ["waits for locks stop another user's calls"] * (touch.poll() != 0 or took > 5) + ["a bystander lost its lock"] * is_lost
 
-main(case)
+check(case)

@@ -2,8 +2,18 @@
 """BIN SCRATCH [lock] [table]: node 4 is cut off from w's primary, is stopped in good order with SIGTERM, and is back at once with an empty runtime directory.
 By default it has lost a leased write, and an fsync on node 2 that waits for the lease must fail. With `lock`, a holder of a lock in v has a write to w
 on its way, which must not land under the next holder. Control: `table` keeps the runtime directory."""
-import fcntl, os, re, socket, subprocess, sys, threading, time
-from rig import *
+import fcntl
+import os
+import re
+import socket
+import subprocess
+import sys
+import threading
+import time
+
+from operated import Etcd, Operated, check
+from rig import connect_library, must, save
+
 
 def background(work, *args): threading.Thread(target=work, args=args, daemon=True).start()
 
@@ -27,7 +37,7 @@ class Link:
 
 def case():
     must("mount -t tmpfs t /dev/shm")
-    c, link = Cluster(Etcd(), 4), Link(1, 4)
+    c, link = Operated(Etcd(), 4), Link(1, 4)
     for n, other in (1, 4), (4, 1):
         text = open(c.config(n)).read().replace("[peers]\n", "")
         open(c.config(n), "w").write(f'{text}\n[peers]\n{other} = "127.0.0.1:{7500 + other}"\n')
@@ -75,4 +85,4 @@ def case():
     print(f"fsync on node 2: {outcome} after {time.time() - began:.1f} s, and the file has {data}")
     return ["the fsync succeeded, but a write that had returned before it began is lost"] * (outcome == "returned 0" and b"LAST" not in data)
 
-main(case)
+check(case)

@@ -8,7 +8,8 @@ import subprocess
 import sys
 import time
 
-import small_cluster as rig
+from rig import CONTROL, EMBERFS, emberfs
+from small import Small, check
 
 PROGRAM = """
 import os, sys
@@ -25,18 +26,18 @@ while True:
 
 
 def case():
-    cluster = rig.Cluster()
+    cluster = Small()
     top = cluster.mount(1) + "/mail"
-    assert not cluster.emberfs("volume", "create", "--primary", 1, top).returncode
-    users = "20" if "--control" in sys.argv else "10000"
-    load = subprocess.Popen([cluster.binary, "exec", "--", sys.executable, "-c", PROGRAM, top, users], stdout=subprocess.PIPE)
+    assert not emberfs("volume", "create", "--primary", 1, top).returncode
+    users = "20" if CONTROL else "10000"
+    load = subprocess.Popen([EMBERFS, "exec", "--", sys.executable, "-c", PROGRAM, top, users], stdout=subprocess.PIPE)
     assert load.stdout.readline()
     time.sleep(2)
-    files = cluster.emberfs("top", "--once", cluster.mount(1)).stdout.split("FILE\n")[1].splitlines()[:5]
+    files = emberfs("top", "--once", cluster.mount(1)).stdout.split("FILE\n")[1].splitlines()[:5]
     load.kill()
     print(*files, sep="\n")
     unnamed = sum(" inode " in line for line in files)
     return f"{unnamed} of the 5 busiest files have no path" if unnamed else None
 
 
-rig.main(case)
+check(case)

@@ -214,6 +214,20 @@ fn a_node_that_is_down_is_given_no_volume_and_holds_up_no_other_move() {
 }
 
 #[test]
+fn a_rebalance_moves_nothing_while_the_size_of_a_volume_is_unknown() {
+    let cluster = racked(6).start().unwrap();
+    populate(&cluster, 4, "--primary=1 --replicas=2,3");
+    run(&cluster, "volume create @1/down --primary=4 --replicas=3,5").unwrap();
+    cluster.kill(5).unwrap();
+    cluster.kill(4).unwrap();
+    let refusal = run(&cluster, "rebalance @1").unwrap_err();
+    assert!(refusal.contains("no node reports that it serves /down"), "{refusal}");
+    for volume in volumes(&cluster, 1).unwrap().iter().filter(|it| it.path != "/down") {
+        assert_eq!(volume.copies().collect::<BTreeSet<_>>(), [1, 2, 3].into(), "{volume:?}");
+    }
+}
+
+#[test]
 fn a_volume_is_reached_while_the_one_above_it_is_down_and_the_way_to_it_is_fixed() {
     let cluster = racked(5).start().unwrap();
     let (spool, users) = (cluster.mount(4).join("spool"), cluster.mount(4).join("spool/users"));

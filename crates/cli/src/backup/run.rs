@@ -67,6 +67,8 @@ struct Task {
 
 impl Options {
     pub fn run(&self, location: &Location, json: bool) -> Result<()> {
+        // Deriving the key takes tens of milliseconds, for which a caller that had yielded to it would wait.
+        emberfs_host::keep_to_bulk_processors();
         let is_explicit = location.is_explicit();
         // Otherwise each node uses its own settings and credentials, and no secret is sent.
         let access = is_explicit.then(|| location.access(Some(&self.paths[0]))).transpose()?;

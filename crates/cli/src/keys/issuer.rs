@@ -155,7 +155,7 @@ impl Issuer {
         if matches!(self.ask_etcd_as(etcd, keys, write)?, Ok(Ok(true))) {
             eprintln!(
                 "Warning: this etcd lets a certificate without a user write in a nested transaction. So \
-                 each revocation will need its members restarted with --client-crl-file: see SECURITY.md."
+                 each revocation must also reach the --client-crl-file of its members: see SECURITY.md."
             );
         }
         let as_admin = Etcd::open(etcd)?;

@@ -132,9 +132,9 @@ pub fn expect_etcd_closed(issuer: &Issuer) -> Result<()> {
     let members = issuer.unconfirmed_etcd_members()?;
     ensure!(
         members.is_empty(),
-        "a revoked certificate may still write to etcd, through {}. Convert {} with `openssl crl \
-         -outform DER`, copy that to the --client-crl-file of its members, \
-         restart them one at a time, and confirm with `emberfs keys revoke`",
+        "a revoked certificate may still write to etcd, through {}. Give {} to its members and \
+         end their open connections, as `update_etcd` in deploy.md does without a restart. Then \
+         confirm with `emberfs keys revoke`",
         list(members.iter()),
         issuer.file(emberfs_admin::certificate::REVOCATIONS_FILE).display()
     );

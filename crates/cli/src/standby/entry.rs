@@ -76,8 +76,17 @@ impl Entry {
         }
     }
 
-    /// How the volume differs from its backup although it is whole.
+    /// How the volume differs from the one that was backed up.
     pub fn warning(&self) -> Option<String> {
+        if self.notes.applied.damage.is_some() {
+            let damaged = "The backup lacks data that was damaged on every copy. Those files are missing, or as an \
+                           earlier backup had them. The primary's log names them.";
+            return Some(damaged.into());
+        } else if self.is_on && self.notes.applied.lacks_volumes() {
+            return Some(
+                "A volume inside it is still to be made, which needs three nodes up.".into(),
+            );
+        }
         let deep = "Directories that lie over 2,048 names or 64 KiB deep are left out.";
         let fixed = |dir| format!("{dir} lacks its owner or mode, since it leads to a volume.");
         (self.notes.applied.lacks_deep_directories.then(|| deep.into())).or(self

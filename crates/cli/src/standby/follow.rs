@@ -121,7 +121,8 @@ impl Follow {
                 entry.notes = Notes { id, repo_id, applied, is_doomed, ..Notes::default() };
                 entry.is_on = true;
             }
-            (entry.notes.repo, entry.notes.order) = (repo.into(), None);
+            (entry.notes.repo, entry.notes.order, entry.notes.made_under) =
+                (repo.into(), None, None);
             (entry.notes.failures, entry.private.error) = (0, None);
             Ok(())
         };

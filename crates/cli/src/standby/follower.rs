@@ -80,9 +80,11 @@ impl Session<'_> {
     fn follow(&mut self) -> Result<()> {
         let (cluster, Placement { volume, path, .. }) = (self.cluster, self.placement.clone());
         let repository = loop {
-            self.update(|_| {})?;
-            let access = Entry::wait(cluster, VolumeId::ROOT).context("/")?.private.access;
-            match access.filter(|it| it.url == self.notes.repo) {
+            let root = Entry::wait(cluster, VolumeId::ROOT).context("/")?;
+            if self.leave_if_late(&root)? {
+                return Ok(());
+            }
+            match root.private.access.filter(|it| it.url == self.notes.repo) {
                 Some(access) => {
                     // A stolen node must not get this one to use its own credentials.
                     access.expect_self_contained()?;
@@ -115,6 +117,13 @@ impl Session<'_> {
                 thread::sleep(TICK);
                 continue;
             }
+            // The root volume may have been promoted only since this follower began.
+            if Instant::now() >= plan_at
+                && let Ok(root) = Entry::read(cluster, VolumeId::ROOT)
+                && self.leave_if_late(&root)?
+            {
+                return Ok(());
+            }
             let began = Instant::now();
             let news = Some(follower.news()?);
             let cost = began.elapsed();
@@ -130,6 +139,10 @@ impl Session<'_> {
 
     fn round(&mut self, follower: &Follower<'_>, order: Option<Order>) -> Result<()> {
         self.finish_removal()?;
+        if order.is_some() {
+            // It adopts any volume that has never followed, although there may be no backup to apply.
+            follow::Cluster::inner_volumes(self)?;
+        }
         follower.catch_up(self.notes.applied.clone(), order.and_then(|it| it.at), self)?;
         let finish = |Entry { notes, private, .. }: &mut Entry| {
             (notes.failures, private.error) = (0, None);
@@ -167,9 +180,20 @@ impl Session<'_> {
 
     /// What a new volume inside this one begins with.
     fn notes_for_inner(&mut self) -> Result<Notes> {
+        let made_under = Some(Entry::wait(self.cluster, VolumeId::ROOT).context("/")?.notes.id);
         let Notes { repo, repo_id, order, .. } = self.update(|_| {})?.notes;
         let order = order.map(|it| Order { is_done: false, ..it });
-        Ok(Notes { repo, repo_id, order, ..Notes::default() })
+        Ok(Notes { repo, repo_id, order, made_under, ..Notes::default() })
+    }
+
+    /// Makes the volume writable if a follower that was paused has made it only after the promotion. Returns whether so.
+    fn leave_if_late(&mut self, root: &Entry) -> Result<bool> {
+        let leave = |Entry { is_on, notes, .. }: &mut Entry| {
+            if !root.is_on && notes.made_under == Some(root.notes.id) && !notes.is_doomed {
+                *is_on = false;
+            }
+        };
+        Ok(!self.update(leave)?.is_on)
     }
 
     fn remove(&mut self, path: &Path) -> Result<()> {
@@ -261,12 +285,20 @@ impl follow::Cluster for Session<'_> {
         self.remove(volume).map_err(refused)
     }
 
-    fn create_volumes(&mut self, volumes: &BTreeSet<PathBuf>) -> Result<(), Error> {
+    fn create_volumes(&mut self, volumes: &BTreeSet<PathBuf>) -> Result<bool, Error> {
+        if volumes.is_empty() {
+            return Ok(true);
+        }
         let top = self.cluster.path(&self.placement.path);
         let mut create =
             volume::Create::spread(volumes.iter().map(|it| top.join(it)).collect(), true);
         create.standby = Some(self.notes_for_inner().map_err(refused)?.into());
-        if volumes.is_empty() { Ok(()) } else { create.run().map_err(refused) }
+        match create.run() {
+            Err(error) if error.is::<volume::TooFewNodes>() => Ok(false),
+            Err(error) => Err(refused(error)),
+            // A dead follower's write to the map may have made one of them first.
+            Ok(()) => self.inner_volumes().map(|_| true),
+        }
     }
 
     fn note_erasures(&mut self, paths: &[PathBuf]) -> Result<(), Error> {
@@ -293,6 +325,11 @@ impl follow::Cluster for Session<'_> {
 
     fn note_setback(&mut self, error: &Error) {
         eprintln!("comparing every file, because {}", safe(error.to_string()));
+    }
+
+    fn note_damage(&mut self, path: &Path) {
+        let path = safe(Path::new(&self.placement.path).join(path));
+        eprintln!("{path} is left as it was, since the backup lacks some of its data");
     }
 
     fn note_fixed(&mut self, dir: &Path, wanted: Ownership) -> Result<(), Error> {

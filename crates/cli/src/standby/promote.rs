@@ -4,6 +4,7 @@
 //! and only once all have does the first volume become writable. The root volume has the key, and so comes last.
 
 use std::collections::BTreeSet;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -12,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use chrono::{DateTime, TimeDelta, Utc};
 use clap::Args;
 use emberfs_admin::standby::Order;
-use emberfs_backup::{Access, Repository, RestorePlan};
+use emberfs_backup::{Progress, Repository, RestoreOptions, RestorePlan, is_marker_name};
 use emberfs_types::{Placement, VolumeId};
 use serde_json::json;
 
@@ -58,6 +59,7 @@ impl Promote {
         let root = Entry::wait(cluster, VolumeId::ROOT).context("/")?;
         let entries = for_each(&cluster.shown_volumes()?, |it| Entry::wait(cluster, it.volume))?;
         if entries.iter().all(|it| !it.is_on) {
+            self.restore_unmade(cluster)?;
             self.finish(cluster)?;
             ensure!(root.notes.id != 0, "this cluster is no standby; see `emberfs standby follow`");
             ensure!(
@@ -112,13 +114,23 @@ impl Promote {
         self.finish(cluster)
     }
 
-    /// Does what can wait until the cluster is writable, and then has it forget the key.
-    fn finish(&self, cluster: &Cluster) -> Result<()> {
+    /// The repository and the date of its last backup, while a promotion has yet to restore something from there.
+    fn owed(&self, cluster: &Cluster) -> Result<Option<(Repository, DateTime<Utc>)>> {
         let private = Entry::wait(cluster, VolumeId::ROOT)?.private;
-        if let Some((access, at)) =
-            private.access.zip(private.owes_moved_files_at).filter(|_| !self.as_is)
-        {
-            self.restore_maybe_moved(cluster, &access, at).context(
+        let owed = private.access.zip(private.owes_moved_files_at).filter(|_| !self.as_is);
+        owed.map(|(access, at)| Repository::open(&access).map(|it| (it, at))).transpose().context(
+            "the cluster is writable, but the promotion is not complete; run the command again",
+        )
+    }
+
+    fn restore_unmade(&self, cluster: &Cluster) -> Result<()> {
+        self.owed(cluster)?.map_or(Ok(()), |(it, at)| restore_unmade_volumes(cluster, &it, at))
+    }
+
+    /// Does what can wait until mail flows, and then has the cluster forget the key.
+    fn finish(&self, cluster: &Cluster) -> Result<()> {
+        if let Some((repository, at)) = self.owed(cluster)? {
+            self.restore_maybe_moved(cluster, &repository, at).context(
                 "the cluster is writable, but lacks the files that were moved between two volumes' backups; run the \
                  command again",
             )?;
@@ -147,7 +159,7 @@ impl Promote {
         }
         lines.sort_by(|one, two| one.0.path.cmp(&two.0.path));
         for (volume, entry) in &lines {
-            if entry.notes.applied.step.is_some() && entry.notes.is_whole() {
+            if entry.notes.applied.step.is_some() && entry.notes.is_applied() {
                 // It has only downloads.
                 _ = std::fs::remove_dir_all(cluster.path(&volume.path).join(entry.notes.marker()));
             }
@@ -155,8 +167,9 @@ impl Promote {
             let newest = planned.find(|it| it.origin.path == volume.path).map(|it| it.id);
             report(volume, entry, newest.filter(|_| !self.drill));
         }
+        self.restore_unmade(cluster)?;
         print(if until.is_some() {
-            "The cluster is writable, and the repository belongs to it."
+            "The cluster is writable, and the repository belongs to it. The mail software can start now."
         } else {
             "The cluster is writable. The repository is as it was."
         });
@@ -183,11 +196,10 @@ impl Promote {
     fn restore_maybe_moved(
         &self,
         cluster: &Cluster,
-        access: &Access,
+        repository: &Repository,
         at: DateTime<Utc>,
     ) -> Result<()> {
         let into = self.moved_into.clone().unwrap_or_else(|| cluster.path("/"));
-        let repository = Repository::open(access)?;
         let restored = repository.plan_restore(b"/", Some(at))?.restore_only_maybe_moved(&into)?;
         if restored.maybe_moved.iter().any(|it| it.directory.is_some()) {
             eprintln!(
@@ -205,6 +217,53 @@ impl Promote {
         }
         Ok(())
     }
+}
+
+/// Restores into plain directories the volumes that could not be made, because too few nodes were up.
+fn restore_unmade_volumes(
+    cluster: &Cluster,
+    repository: &Repository,
+    at: DateTime<Utc>,
+) -> Result<()> {
+    let (plan, made) = (repository.plan_restore(b"/", Some(at))?, cluster.shown_volumes()?);
+    let mut unmade = plan.volumes();
+    unmade.retain(|path| made.iter().all(|it| Path::new(&it.path) != path));
+    let is_outermost = |path: &&PathBuf| !path.ancestors().skip(1).any(|it| unmade.contains(it));
+    let is_saved = |path: &&PathBuf| {
+        plan.backups().iter().any(|it| Path::new(&it.origin.path).starts_with(path))
+    };
+    for path in unmade.iter().filter(is_outermost).filter(is_saved) {
+        let (into, shown) = (cluster.path(path), safe(path));
+        let by_hand = format!("emberfs backup restore {shown} --at {} --into", at.to_rfc3339());
+        let unfinished = || {
+            format!(
+                "the cluster is writable, but {shown} is NOT restored. Run `{by_hand} DIR`, put its files in the place of \
+                 those in {}, and then run this command again",
+                safe(&into)
+            )
+        };
+        let names = std::fs::read_dir(&into).into_iter().flatten();
+        let names: Vec<_> = names.map(|it| Ok(it?.file_name())).collect::<Result<_>>()?;
+        ensure!(!names.iter().any(|it| is_marker_name(it)), unfinished());
+        if !names.is_empty() {
+            eprintln!(
+                "Warning: {shown} is no volume here, and has files. Unless an earlier promotion has restored those, \
+                 run `{by_hand} DIR`."
+            );
+            continue;
+        }
+        eprintln!("Restoring {shown}.");
+        let lock_files = &Vec::from_iter(cluster.config.protections().lock_files);
+        let options =
+            RestoreOptions { allow_missing_volumes: true, lock_files, ..Default::default() };
+        let restore = |it: RestorePlan<'_>| it.restore(&into, options, &Progress::default());
+        let own = repository.plan_restore(path.as_os_str().as_bytes(), Some(at));
+        own.and_then(restore).with_context(unfinished)?;
+        eprintln!(
+            "Warning: a volume needs three nodes up, so {shown} has been restored as a directory of the volume around it."
+        );
+    }
+    Ok(())
 }
 
 /// Fails if a volume that existed at that time has only later backups.
@@ -281,7 +340,7 @@ fn withdraw(cluster: &Cluster, order: Order) {
 
 fn report(volume: &Placement, entry: &Entry, newest: Option<emberfs_backup::BackupId>) {
     let (notes, path) = (&entry.notes, &volume.path);
-    let text = match notes.backup().filter(|_| notes.is_whole()) {
+    let text = match notes.backup().filter(|_| notes.is_applied()) {
         _ if notes.is_doomed => {
             format!(
                 "Warning: {path} was being removed. Run `emberfs volume remove --destroy-files` on it."
@@ -292,6 +351,12 @@ fn report(volume: &Placement, entry: &Entry, newest: Option<emberfs_backup::Back
             notes.marker().display()
         ),
         None => format!("Warning: {path} has been given no backup."),
+        Some(id) if !notes.is_whole() => {
+            format!(
+                "Warning: {path} has only the sound part of its backup of {}.",
+                backup::time(id)
+            )
+        }
         Some(id) => format!("{path} equals its backup of {}.", backup::time(id)),
     };
     let backup = notes.backup().map(|it| it.to_string());

@@ -80,6 +80,7 @@ fn row(Placement { volume, path, primary, .. }: &Placement, entry: &Result<Entry
         _ if !is_on => "writable",
         Some(_) => "incomplete",
         None if notes.is_whole() => "whole",
+        None if notes.is_applied() => "damaged",
         None => "no-backup",
     }
     .into();

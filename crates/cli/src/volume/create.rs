@@ -58,6 +58,18 @@ pub struct Create {
     pub standby: Option<Box<Notes>>,
 }
 
+/// The failure to find three nodes for a volume's copies.
+#[derive(Debug)]
+pub struct TooFewNodes;
+
+impl std::fmt::Display for TooFewNodes {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(
+            "a volume needs a primary and two replicas, all different and active, with working disks: see `emberfs node list`",
+        )
+    }
+}
+
 /// What choosing a number and copies needs to know of the volumes that exist.
 #[derive(Default)]
 struct KnownVolumes {
@@ -298,10 +310,7 @@ impl Create {
             [&[primary], &self.replicas[..]].concat()
         };
         let usable: BTreeSet<_> = copies.iter().filter(|&&node| fleet.is_active(node)).collect();
-        ensure!(
-            copies.len() == COPIES && usable.len() == COPIES,
-            "a volume needs a primary and two replicas, all different and active, with working disks: see `emberfs node list`"
-        );
+        ensure!(copies.len() == COPIES && usable.len() == COPIES, TooFewNodes);
         Ok(copies)
     }
 }

@@ -24,7 +24,7 @@ use crate::cluster::{Cluster, wait_for};
 use crate::survey::Survey;
 use crate::volume_of::{volume_by_node, volume_of};
 use crate::{links, list, node_id, print, show, status};
-pub use create::Create;
+pub use create::{Create, TooFewNodes};
 pub use remove::Remove;
 pub use set_top::set_top;
 

@@ -71,6 +71,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.shared.callers.note_permits_published(self.shared.config.shard);
     }
 
+    /// How much this node's copy of a volume knows to be committed, if it has one.
+    pub fn committed_here(&self, volume: VolumeId) -> Option<emberfs_types::Index> {
+        self.replicator.holds(volume).then(|| self.replicator.committed(volume))
+    }
+
     /// A volume's usage and quota. On a node other than the primary's they can be a renewal old,
     /// and are empty until a local process has used the volume.
     pub fn space(&self, volume: VolumeId) -> VolumeSpace {

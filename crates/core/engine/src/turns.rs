@@ -74,12 +74,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     /// Takes a message from the same shard of a peer.
     pub fn handle_message(&mut self, from: NodeId, message: Message) {
-        match message.0 {
-            message::Kind::Replication(message) => {
+        match message.read() {
+            Some(message::Received::Replication(message)) => {
                 self.replicator.handle_message(self.shared.now, from, message);
             }
-            message::Kind::Session(message) => self.deliver(from, message),
-            message::Kind::ReplicationAt(..) | message::Kind::SessionAt(..) => {}
+            Some(message::Received::Session(message)) => self.deliver(from, message),
+            None => {}
         }
         self.settle();
     }
@@ -203,9 +203,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 planned,
                 old_lease,
                 has_lease_run_out,
+                follows_unserved,
             } => {
                 tracing::info!(%volume, %epoch, previous = previous.map(|it| it.0), planned, "now the primary");
-                let failed_primary = previous.filter(|&previous| !planned && previous != node);
+                let failed_primary =
+                    previous.filter(|&it| !planned && !follows_unserved && it != node);
                 self.promote(
                     volume,
                     Promotion {
@@ -215,6 +217,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                         planned,
                         old_lease,
                         has_lease_run_out,
+                        follows_unserved,
                     },
                 );
             }

@@ -18,6 +18,7 @@ mod coordinator;
 mod dispatcher;
 mod flusher;
 mod mailbox;
+mod map_contact;
 mod mount;
 mod polling;
 mod readiness;
@@ -99,6 +100,7 @@ struct Common {
     runtime_dir: PathBuf,
     /// Set once the index cannot be read. The daemon then stops, and the next one rebuilds it.
     is_store_damaged: AtomicBool,
+    map_contact: map_contact::MapContact,
     /// Set if the daemon does without the node's copies.
     absence: Option<Absence>,
 }
@@ -165,6 +167,7 @@ impl Core {
             kept_sessions: std::sync::Mutex::default(),
             runtime_dir: config.runtime_dir(),
             is_store_damaged: AtomicBool::new(false),
+            map_contact: map_contact::MapContact::default(),
             absence: parts.absence,
         });
         let (mut shards, unadopted) = (Vec::new(), PollSet::new()?);

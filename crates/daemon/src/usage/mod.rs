@@ -1,4 +1,4 @@
-//! Answers `emberfs du` and `top` from the index of this node's copies. No engine thread takes part.
+//! Answers `emberfs du` and `top` from the index of this node's copies. An engine thread only says how much is committed.
 //!
 //! The command polls its own node, which passes each poll on to a node with a copy and remembers the last
 //! reply. So any message may be lost.
@@ -7,15 +7,14 @@ mod paths;
 mod scan;
 
 use std::collections::VecDeque;
-use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use emberfs_admin::usage::{List, PageQuery, Progress, Query, Report, TOP_MAX};
-use emberfs_admin::{self as admin, Request, Response};
 use emberfs_rocks::Snapshots;
-use emberfs_types::VolumeId;
+use emberfs_types::{Index, VolumeId};
 
 const NICE: i32 = 19;
 const RUNNING_MAX: usize = 4;
@@ -28,6 +27,8 @@ const POLL: Duration = Duration::from_millis(10);
 const KEPT_FOR: Duration = Duration::from_secs(20);
 
 type Outcome = Arc<OnceLock<Result<Report, String>>>;
+/// Asks a volume's shard how much its copy knows to be committed, if it has a copy. It does not wait.
+type AskCommitted = Box<dyn Fn(VolumeId, Sender<Option<Index>>) + Send>;
 
 struct Scan {
     id: u64,
@@ -37,14 +38,14 @@ struct Scan {
 
 pub struct UsageScans {
     snapshots: Snapshots,
-    runtime_dir: PathBuf,
+    ask_committed: AskCommitted,
     scans: VecDeque<Scan>,
     replies: VecDeque<(u64, Progress)>,
 }
 
 impl UsageScans {
-    pub fn new(snapshots: Snapshots, runtime_dir: PathBuf) -> Self {
-        Self { snapshots, runtime_dir, scans: VecDeque::new(), replies: VecDeque::new() }
+    pub fn new(snapshots: Snapshots, ask_committed: AskCommitted) -> Self {
+        Self { snapshots, ask_committed, scans: VecDeque::new(), replies: VecDeque::new() }
     }
 
     pub fn handle_query(&mut self, Query { id, dir, depth, top }: Query) -> Progress {
@@ -79,9 +80,10 @@ impl UsageScans {
             self.scans.remove(ended.min_by_key(|it| it.1.asked).expect("few are running").0);
         }
         let outcome = Outcome::default();
-        let (snapshots, dir, slot) =
-            (self.snapshots.clone(), self.runtime_dir.clone(), Arc::clone(&outcome));
-        let work = move || _ = slot.set(run(&snapshots, &dir, volume, &list));
+        let (snapshots, slot) = (self.snapshots.clone(), Arc::clone(&outcome));
+        let (reply, committed) = channel();
+        (self.ask_committed)(volume, reply);
+        let work = move || _ = slot.set(run(&snapshots, &committed, volume, &list));
         if let Err(error) = thread::Builder::new().name("du".into()).spawn(work) {
             return Some(Err(error.to_string()));
         }
@@ -110,7 +112,7 @@ impl UsageScans {
 /// Scans a snapshot that has all that the copy knows to be committed.
 fn run(
     snapshots: &Snapshots,
-    runtime_dir: &Path,
+    committed: &Receiver<Option<Index>>,
     volume: VolumeId,
     list: &List,
 ) -> Result<Report, String> {
@@ -119,12 +121,8 @@ fn run(
     if !is_urgent {
         _ = rustix::process::nice(NICE);
     }
-    let Ok(Response::Status(status)) = admin::ask_at(runtime_dir, &Request::Status) else {
-        return Err("it is too busy to answer".into());
-    };
-    let began = Instant::now();
-    let copy = status.engine.replication.volumes.iter().find(|it| it.volume == volume);
-    let committed = copy.ok_or("it has no copy of the volume")?.committed;
+    let committed = committed.recv_timeout(DIGEST_TIMEOUT).or(Err("it is too busy to answer"))?;
+    let (committed, began) = (committed.ok_or("it has no copy of the volume")?, Instant::now());
     while began.elapsed() < DIGEST_TIMEOUT {
         let snapshot = snapshots.take(volume).map_err(|damage| damage.to_string())?;
         let will_do = is_urgent && began.elapsed() >= URGENT_WAIT;

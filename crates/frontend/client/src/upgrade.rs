@@ -132,8 +132,15 @@ pub fn before_exit() {
     });
 }
 
+/// A volume that has used up the call's time is not waited for again (R11).
 fn upgrade_those(mut is_wanted: impl FnMut(&LazyFile) -> bool) {
-    scan(|_, lazy| is_wanted(lazy)).for_each(|lazy| _ = upgrade_file(&lazy));
+    let (deadline, mut timed_out) = (now() + CALL_DEADLINE, None);
+    for lazy in scan(|_, lazy| is_wanted(lazy)) {
+        let volume = Some((lazy.key().mount.device, lazy.file().volume));
+        if volume != timed_out && upgrade_file(&lazy) == Err(Errno::EIO) && now() >= deadline {
+            timed_out = volume;
+        }
+    }
 }
 
 /// Locks each wanted file in turn. Until then the scan has no hold on a file, so it neither waits for

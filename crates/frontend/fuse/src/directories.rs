@@ -396,6 +396,10 @@ impl Directories {
         {
             self.attempts.remove(&dentry);
         }
+        // What the thread found under this name before has no part in a rename of the name.
+        if let (Some(dentry), Some(thread)) = (dentry, self.threads.get_mut(&tid)) {
+            thread.recent.iter_mut().for_each(|it| _ = it.take_if(|it| it.dentry == dentry));
+        }
         let (dentry, dir) = match (dentry, answer) {
             (Some(dentry), Ok(Reply::Found(file, inode)))
                 if inode.kind == Kind::Directory && file.volume != VolumeId::RESERVED =>
@@ -441,7 +445,7 @@ impl Directories {
     }
 
     /// Whether the kernel may have `dir` among the ancestors of `node`.
-    fn may_be_above(&self, dir: u64, node: u64) -> bool {
+    pub fn may_be_above(&self, dir: u64, node: u64) -> bool {
         let steps: [fn(&Node) -> u64; 2] = [|it| it.parent, |it| it.former];
         steps.into_iter().any(|step| {
             let ancestors = std::iter::successors(Some(node), |it| self.nodes.get(it).map(step));
@@ -501,7 +505,8 @@ impl Directories {
         self.store(node);
     }
 
-    fn forget(&mut self, node: u64, lookups: u64) {
+    /// Notes that the kernel has forgotten so many lookups of `node`, or was not given them after all.
+    pub fn forget(&mut self, node: u64, lookups: u64) {
         let Some(known) = self.nodes.get_mut(&node) else { return };
         known.lookups = known.lookups.saturating_sub(lookups);
         if known.lookups == 0 {

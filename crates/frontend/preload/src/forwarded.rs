@@ -93,8 +93,8 @@ forward!(before_chdir; chdir);
 pass_on!(|arguments| descriptor::<0>(arguments).map(|()| calls::before_chdir()); fchdir);
 
 forward!(everything;
-    posix_spawn_file_actions_init sendmmsg fanotify_mark open_by_handle_at
-    fsconfig pidfd_getfd fts_open fts64_open);
+    posix_spawn_file_actions_init sendmmsg fanotify_mark fsconfig pidfd_getfd fts_open fts64_open);
+pass_on!(|arguments| descriptor::<0>(arguments).map(|()| everything(arguments)); open_by_handle_at);
 forward!(|arguments| calls::avoid(integer(arguments[1])); posix_spawn_file_actions_adddup2);
 forward!(@ Prepare::Fallible(|_| calls::before_exec());
     execve execv execvp execvpe execl execlp execle fexecve execveat);

@@ -186,26 +186,20 @@ pub fn past_placeholders<T>(next: impl Fn() -> T, met_placeholder: impl FnOnce(&
     next()
 }
 
-/// The same for any call on a path. If that is `followed`, a second walk tells where it ends, and a placeholder that
-/// cannot be upgraded gives `EIO`. The walk is left out after an error that no placeholder gives, as in an outage.
+/// Makes any call on a path through the kernel. If that is `followed`, a walk first tells where it ends, and a placeholder
+/// that cannot be upgraded gives `EIO`. A walk after the call would have a deadline of its own (R11).
 pub unsafe fn past_links<T: Failure + PartialEq>(
     followed: Option<Followed>,
     call: impl Fn() -> T,
 ) -> T {
-    use libc::{EACCES, EINVAL, ENODATA, EOPNOTSUPP, EPERM, EROFS};
-    let Some(followed) = followed else { return past_lazy_directories(call) };
-    let met_placeholder = |result: &T| {
-        let errno = unsafe { *libc::__errno_location() };
-        (*result != T::with(errno)
-            || matches!(errno, EACCES | EINVAL | ENODATA | EOPNOTSUPP | EPERM | EROFS))
-            && unsafe { followed.is_placeholder() }
-    };
-    let (had_lazy_files, result) = (calls::has_lazy_files(), past_lazy_directories(&call));
-    if !had_lazy_files || !met_placeholder(&result) {
-        return result;
+    let is_placeholder = || followed.is_some_and(|it| unsafe { it.is_placeholder() });
+    if calls::has_lazy_files() && is_placeholder() {
+        calls::upgrade_all();
+        if is_placeholder() {
+            return T::with(libc::EIO);
+        }
     }
-    calls::upgrade_all();
-    if unsafe { followed.is_placeholder() } { T::with(libc::EIO) } else { call() }
+    past_lazy_directories(call)
 }
 
 /// A call gives `ENOTDIR` if its path goes on below a placeholder.

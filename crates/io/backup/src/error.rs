@@ -55,6 +55,8 @@ pub enum Error {
          from an earlier backup with --at, and the others with --keep-going"
     )]
     Unreadable(InodeId),
+    #[error("the backup refers to inode {0}, but does not hold it")]
+    Absent(InodeId),
     #[error(
         "the newest backup of this path is of an earlier volume or another cluster, or has writes \
          that the volume has lost. Restore what you need from it, \

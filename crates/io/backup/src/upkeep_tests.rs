@@ -154,3 +154,16 @@ fn known_bug_a_backup_by_three_late_clocks_does_not_pass_for_an_earlier_time() {
     let checked = plan.check(&site.dir.path().join("into"), crate::RestoreOptions::default());
     assert!(checked.is_err(), "it passes");
 }
+
+#[test]
+fn the_search_for_markers_reads_no_index_for_a_summary_that_a_node_has_sent() {
+    let (site, _) = Site::with_backups::<1>();
+    let stored = site.last_manifest().summary;
+    let sent = crate::Summary { addenda: Box::default(), ..stored.clone() };
+    let [of_stored, of_sent] = [stored, sent].map(|backup| {
+        let before = site.repository.downloaded_bytes();
+        assert!(site.repository.half_restored([&backup].into_iter()).unwrap().is_empty());
+        site.repository.downloaded_bytes() - before
+    });
+    assert_eq!(of_sent, of_stored);
+}

@@ -3,7 +3,7 @@
 //! The scheduler often queues a thread that wakes behind one that runs, even while other processors are idle.
 //! A mail process then waits for as long as it takes to copy a few megabytes, whatever the copier's priority
 //! (`journal/rebuilds.md`). So does one that yields to a copier, since nothing wakes a thread that has yielded.
-//! Processes are therefore told where bulk work is going on.
+//! Processes are therefore told where bulk work may be going on.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,6 +14,8 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity}
 const SHARE: usize = 4;
 /// It gets at least so many, since a rebuild is a pipeline of several threads.
 const PROCESSORS_MIN: usize = 3;
+/// With this many processors, callers lose nothing if they never yield on the bulk ones.
+const PROCESSORS_TO_SET_ASIDE: u32 = 16;
 
 /// Confines this thread, and those that it starts, to the last of its processors. A failure affects only
 /// speed, so it is ignored.
@@ -58,12 +60,17 @@ pub struct BulkProcessors {
 }
 
 impl BulkProcessors {
+    /// The processor from which on callers must not yield. On a large machine they never do, since a small
+    /// backup is over before they could be told, and its command runs in another process (`journal/backup-tail.md`).
+    pub fn first_to_avoid(&mut self) -> Option<usize> {
+        first_to_avoid(&sched_getaffinity(None).ok()?, self.first_in_use().is_some())
+    }
+
     /// The lowest of them, if they have been in use since the last call.
-    pub fn first_in_use(&mut self) -> Option<usize> {
+    fn first_in_use(&mut self) -> Option<usize> {
         let ended = std::mem::replace(&mut self.ended, ENDED.load(Relaxed));
         (BEGUN.load(Relaxed) != ended).then_some(())?;
-        let share = bulk_share(&sched_getaffinity(None).ok()?);
-        (0..CpuSet::MAX_CPU).find(|&it| share.is_set(it))
+        first_to_avoid(&sched_getaffinity(None).ok()?, true)
     }
 
     /// Moves this thread off them, if they have been in use since the last call. The scheduler seldom moves
@@ -77,6 +84,11 @@ impl BulkProcessors {
             _ = sched_setaffinity(None, &others).and_then(|()| sched_setaffinity(None, &all));
         }
     }
+}
+
+fn first_to_avoid(all: &CpuSet, is_in_use: bool) -> Option<usize> {
+    let share = (is_in_use || all.count() >= PROCESSORS_TO_SET_ASIDE).then(|| bulk_share(all))?;
+    (0..CpuSet::MAX_CPU).find(|&it| share.is_set(it))
 }
 
 fn bulk_share(all: &CpuSet) -> CpuSet {
@@ -106,14 +118,24 @@ fn bulk_processors_are_in_use_until_the_first_reading_after_the_work() {
     assert_eq!([(); 2].map(|()| processors.first_in_use()), [first, None]);
 }
 
+#[cfg(test)]
+fn set(processors: std::ops::Range<usize>) -> CpuSet {
+    let mut set = CpuSet::new();
+    processors.for_each(|it| set.set(it));
+    set
+}
+
 #[test]
 fn bulk_work_gets_the_last_quarter_of_the_processors_that_are_allowed() {
-    let set = |processors: std::ops::Range<usize>| {
-        let mut set = CpuSet::new();
-        processors.for_each(|it| set.set(it));
-        set
-    };
     for (all, share) in [(0..32, 24..32), (8..16, 13..16), (4..6, 4..6)] {
         assert_eq!(bulk_share(&set(all)), set(share));
+    }
+}
+
+#[test]
+fn only_a_large_machine_sets_its_bulk_processors_aside_while_they_are_unused() {
+    for (all, unused, used) in [(0..32, Some(24), 24), (16..32, Some(28), 28), (0..15, None, 12)] {
+        let found = [false, true].map(|is_in_use| first_to_avoid(&set(all.clone()), is_in_use));
+        assert_eq!(found, [unused, Some(used)]);
     }
 }

@@ -19,6 +19,7 @@ use steps::Desk;
 
 /// The options of `bench operations`.
 #[derive(Args, Debug)]
+#[expect(clippy::struct_excessive_bools, reason = "each is a flag on the command line")]
 pub struct Options {
     /// A directory on the disk to measure. It holds the local files and all three copies
     #[arg(long, default_value = "/var/tmp")]
@@ -38,6 +39,12 @@ pub struct Options {
     /// Have such nodes detect pauses, which only a guest of KVM can
     #[arg(long, requires = "guest")]
     detect_pauses: bool,
+    /// Under the library, give Dovecot the example's one-commit.conf
+    #[arg(long)]
+    one_commit: bool,
+    /// Make each Maildir look long unchanged before each command, so that no timer of Dovecot's adds to it
+    #[arg(long)]
+    settled: bool,
     /// How many messages or files each bulk operation has
     #[arg(long, default_value_t = 100, value_parser = value_parser!(u64).range(1..=100_000))]
     count: u64,
@@ -132,7 +139,7 @@ pub fn run(options: &Options) -> Result<()> {
         .options(options.detect_pauses.then_some("--detect-pauses"))
         .options(options.round_trip_us.map(|us| format!("--round-trip-us={us}")));
     let site = Site::on(builder.start()?)?;
-    let desks = options.on.iter().map(|&place| Desk::new(&site, place, options.count));
+    let desks = options.on.iter().map(|&place| Desk::new(&site, place, options));
     let desks = desks.collect::<Result<Vec<_>>>()?;
     if let Some(delay) = options.flush_ms.map(Duration::from_millis) {
         site.cluster.nodes().try_for_each(|node| site.cluster.slow_disk(node, delay))?;

@@ -1,13 +1,14 @@
 //! The operations: those of a mail client through Dovecot, and those of the usual tools. Each result is checked.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use emberfs_mail::{Dovecot, Format, Imap, Message, Sender, Site, make_homes};
 
-use super::{Meter, Place};
+use super::{Meter, Options, Place};
 
 /// The primary of the mail, and another node.
 pub const NEAR: u32 = 1;
@@ -23,11 +24,12 @@ pub struct Desk {
     local: PathBuf,
     preload: Option<PathBuf>,
     count: u64,
+    settles: bool,
 }
 
 impl Desk {
-    pub fn new(site: &Site, place: Place, count: u64) -> Result<Self> {
-        let name = format!("{place:?}");
+    pub fn new(site: &Site, place: Place, options: &Options) -> Result<Self> {
+        let (name, count) = (format!("{place:?}"), options.count);
         let local = site.cluster.dir().join(&name);
         let top = match place {
             Place::Local => local.join("homes"),
@@ -43,9 +45,12 @@ impl Desk {
         }
         make_homes(&top)?;
         let (state, library) = (local.join("dovecot"), preload.as_deref());
-        let dovecot = Dovecot::standalone(&state, &top, Format::Maildir, library, None)?;
-        let desk = Self { dovecot, top, local, preload, count };
-        desk.run("tar cf {local}/tree.tar -C {local} tree")?;
+        let one_commit = options.one_commit && library.is_some();
+        let dovecot =
+            Dovecot::standalone(&state, &top, Format::Maildir, library, None, one_commit)?;
+        let desk = Self { dovecot, top, local, preload, count, settles: options.settled };
+        // A file that straddles two records takes two writes, so the order decides the counts.
+        desk.run("tar cf {local}/tree.tar --sort=name -C {local} tree")?;
         Ok(desk)
     }
 
@@ -70,10 +75,14 @@ impl Desk {
             meter.measure("deliver", || sender.deliver(user, Message(count + number)))?;
         }
         imap.command("SELECT INBOX")?;
+        self.settle(user, &mut imap)?;
         for _ in 0..REPEATS {
             meter.measure("log in", || Imap::open(address, user))?.command("LOGOUT")?;
         }
-        let mut ask = |name, command: &str| meter.measure(name, || imap.command(command));
+        let mut ask = |name, command: &str| {
+            let answer = meter.measure(name, || imap.command(command))?;
+            self.settle(user, &mut imap).map(|()| answer)
+        };
         let fetched = ask("FETCH", &format!("FETCH 1:{count} BODY.PEEK[]"))?.messages()?;
         ensure!(fetched.into_iter().eq((0..count).map(Message)), "FETCH gave other messages");
         ask("SEARCH", "SEARCH TEXT \"not there\"")?;
@@ -86,6 +95,19 @@ impl Desk {
         imap.command("SELECT Archive")?;
         ensure!(imap.messages()?.into_iter().eq((0..count).map(Message)), "COPY missed messages");
         imap.command("LOGOUT").map(drop)
+    }
+
+    /// Dovecot reads a Maildir again two seconds after its last change, in whichever command comes then.
+    /// This makes that change old, and has Dovecot see so now.
+    fn settle(&self, user: &str, imap: &mut Imap) -> Result<()> {
+        if !self.settles {
+            return Ok(());
+        }
+        for name in ["new", "cur"] {
+            let dir = File::open(self.top.join(user).join("Maildir").join(name))?;
+            dir.set_modified(SystemTime::now() - Duration::from_mins(1))?;
+        }
+        imap.command("NOOP").map(drop)
     }
 
     fn use_tools(&self, meter: &mut Meter) -> Result<()> {

@@ -1,9 +1,9 @@
 //! A second cluster that follows the first one's backups, is promoted, and is followed in turn.
 
 use std::env;
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -39,7 +39,11 @@ fn succeeds(command: &mut Command) {
 }
 
 fn volumes(cluster: &Cluster) -> Vec<Value> {
-    let output = standby(cluster, "status", 3).arg("--json").output().unwrap();
+    volumes_from(cluster, 3)
+}
+
+fn volumes_from(cluster: &Cluster, node: u32) -> Vec<Value> {
+    let output = standby(cluster, "status", node).arg("--json").output().unwrap();
     let status: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
     status["volumes"].as_array().cloned().unwrap_or_default()
 }
@@ -68,16 +72,26 @@ fn files(top: &Path) -> Tree {
     tree
 }
 
-/// Leaves a volume as if its follower had died while making it, and the nodes had finished that.
-fn forget_standby(path: &Path) -> Option<()> {
+/// Replaces a volume's entry, and returns the old one.
+fn swap_entry(path: &Path, change: impl Fn(&Standby) -> Standby) -> Option<Standby> {
     let top = FileId::root_of(admin::locate(path).ok()?.volume);
     let tell = |op| match admin::ask(path, &Request::VolumeAdmin(top, AdminOp::Standby(op))) {
         Ok(Response::VolumeAdmin(answer)) => answer.ok(),
         _ => None,
     };
     let Reply::Standby(old) = tell(StandbyOp::Report)? else { return None };
-    let new = Standby { is_on: false, notes: "{}".into(), private_notes: "{}".into(), ..*old };
-    tell(StandbyOp::Swap(new.into())).map(drop)
+    let new = Standby { epoch: old.epoch, swaps: old.swaps, ..change(&old) };
+    tell(StandbyOp::Swap(new.into())).map(|_| *old)
+}
+
+/// Leaves a volume as if its follower had died while making it, and the nodes had finished that.
+fn forget_standby(path: &Path) -> Option<Standby> {
+    swap_entry(path, |old| Standby {
+        is_on: false,
+        notes: "{}".into(),
+        private_notes: "{}".into(),
+        ..*old
+    })
 }
 
 fn expect_read_only(cluster: &Cluster) {
@@ -147,6 +161,11 @@ fn a_standby_follows_all_changes_is_drilled_and_promoted_and_the_old_cluster_fol
     let mut lags =
         metrics.lines().filter(|it| it.starts_with("emberfs_volume_standby_lag_seconds{"));
     assert!(lags.any(|it| it.contains("/mail/1") && !it.contains("inf")), "{metrics}");
+    let says_so = |node| {
+        let status = new.command().arg("status").arg(new.mount(node)).output().unwrap();
+        String::from_utf8_lossy(&status.stdout).contains("read-only standby")
+    };
+    assert!(new.nodes().any(says_so));
     expect_read_only(&new);
     repo.fails(&[&"run", &new.mount(1), &"--take-over"], "standby");
 
@@ -271,6 +290,58 @@ fn a_standby_keeps_its_mail_through_wrong_commands_a_failed_promotion_and_an_old
         String::from_utf8_lossy(&output.stderr).contains("cannot tell whether").then_some(())
     };
     wait_for("the refusal", says_so).unwrap();
+}
+
+#[test]
+fn a_standby_makes_volumes_again_and_is_promoted_without_a_node_and_beside_late_volumes() {
+    let (old, new, repo) = (healthy(builder()), healthy(builder()), Repo::in_directory());
+    let (top, far) = (old.mount(1), new.mount(1));
+    let [mail, one, two, three] = ["mail", "mail/1", "2", "3"].map(|it| top.join(it));
+    let make = |mode, text: &[u8]| {
+        DirBuilder::new().mode(mode).create(&mail).unwrap();
+        old.emberfs(&[&"volume", &"create", &one]).unwrap();
+        deliver(&one.join("inbox"), text).unwrap();
+    };
+    make(0o700, b"first");
+    old.emberfs(&[&"volume", &"create", &two]).unwrap();
+    succeeds(&mut follow(&new, &repo));
+    pass_on(&old, &repo, &new);
+
+    // SR3: a directory and the volume below it are made again between two backups.
+    old.emberfs(&[&"volume", &"remove", &"--destroy-files", &"--skip-backup", &one]).unwrap();
+    fs::remove_dir_all(&mail).unwrap();
+    make(0o750, b"second");
+    pass_on(&old, &repo, &new);
+    assert_eq!(fs::metadata(far.join("mail")).unwrap().mode() & 0o777, 0o750);
+    assert_eq!(fs::read(far.join("mail/1/inbox")).unwrap(), b"second");
+
+    // SR2: a volume is due while a node is down.
+    new.kill(3).unwrap();
+    old.emberfs(&[&"volume", &"create", &three]).unwrap();
+    deliver(&three.join("inbox"), b"third").unwrap();
+    deliver(&top.join("inbox"), b"outer").unwrap();
+    repo.run(&three);
+    let id = repo.run(&top)["id"].clone();
+    let waits = |it: &Value| {
+        it["whole"] == true
+            && it["backup"] == id
+            && it["warning"].to_string().contains("three nodes")
+    };
+    let says_so = || volumes_from(&new, 1).first().is_some_and(waits).then_some(());
+    assert!(wait_for("the warning", says_so).is_ok(), "{:#?}", volumes_from(&new, 1));
+
+    // SR5: a dead follower's volume has appeared after its successor's last step.
+    let entry = wait_for("a swap", || forget_standby(&far.join("2"))).unwrap();
+    let mut promote = standby(&new, "promote", 1);
+    let said = promote.output().unwrap();
+    assert!(said.status.success(), "{said:?}");
+    assert!(String::from_utf8_lossy(&said.stdout).contains("/2 equals its backup"), "{said:?}");
+    assert_eq!(fs::read(far.join("3/inbox")).unwrap(), b"third");
+    deliver(&far.join("3/inbox"), b"promoted").unwrap();
+
+    // SR5: a paused follower makes its volume read-only after the promotion.
+    wait_for("a swap", || swap_entry(&far.join("2"), |_| entry.clone())).unwrap();
+    wait_for("the volume to be writable", || fs::write(far.join("2/new"), "mail").ok()).unwrap();
 }
 
 /// The followers that a node has started.

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use emberfs_admin::Config;
 use emberfs_harness::{Cluster, EtcdCluster, Port, Signal, deliver, send_signal, tool, wait_for};
-use emberfs_map::Location;
+use emberfs_map::{Etcd, EtcdSettings, Location};
 use emberfs_net::{Authority, Credentials, Querier, Tls};
 use emberfs_system::EMBERFS;
 use emberfs_types::{Member, MemberState, NodeId};
@@ -776,6 +777,43 @@ fn a_revocation_succeeds_only_once_every_member_of_etcd_has_it() {
     etcd.endpoints.pop();
     spec.save(&site.path("admin")).unwrap();
     site.revoke_on_nodes("--dir admin", &site.etcd.endpoints()[2]);
+}
+
+#[test]
+fn a_revoked_certificate_loses_its_open_connections_to_etcd_without_a_restart() {
+    let mut site = Site::running(4);
+    let thief = Thief::rob(&site.path("etc4"));
+    let Location::Etcd(stolen) = &thief.config.map else { panic!("the map is not in etcd") };
+    let connect = |url: &String| {
+        Etcd::open(&EtcdSettings { endpoints: vec![url.clone()], ..stolen.clone() }).unwrap()
+    };
+    let endpoints = site.etcd.endpoints();
+    let open: Vec<_> = endpoints.iter().map(connect).collect();
+    let writes = |etcd: &Etcd| etcd.may_write_nested().is_ok_and(|it| it);
+    wait_for("the thief", || open.iter().all(writes).then_some(())).unwrap();
+
+    site.revoke_on_nodes("4 --dir admin", "Revoked node 4's");
+    fs::copy(site.path("admin/revoked.pem"), site.path("revoked.pem")).unwrap();
+    assert!(!endpoints.iter().map(connect).any(|it| writes(&it)));
+    wait_for("the open connections", || open.iter().all(writes).then_some(())).unwrap();
+
+    // A kernel that cannot end a connection makes the script ask for a restart.
+    symlink("/bin/echo", site.path("systemctl")).unwrap();
+    let path = format!("{}:{}", site.dir.path().display(), std::env::var("PATH").unwrap());
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/etcd/disconnect.sh");
+    for url in &endpoints {
+        let port = url.rsplit(':').next().unwrap();
+        let (code, printed) = outcome(Command::new(script).arg(port).env("PATH", &path));
+        assert_eq!(code, 0, "{printed}");
+        if printed.contains("restart etcd") {
+            eprintln!("{printed}");
+            site.update_etcd();
+            break;
+        }
+    }
+    assert!(!open.iter().any(writes));
+    site.run("keys revoke --dir admin", 0, "All 3 nodes refuse");
+    site.run("volume create mnt1/later --primary 1 --replicas 2,3", 0, "");
 }
 
 #[test]

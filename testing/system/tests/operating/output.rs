@@ -102,6 +102,7 @@ fn the_commands_that_report_their_steps_can_do_so_in_json() {
     assert_eq!(said("ok-to-stop --wait=60 3", &mount)[0]["ok"], true);
     assert_eq!(said("ok-to-stop 2,3", &mount)[0]["ok"], false);
     assert_eq!(said("rebalance", &mount)[0]["message"], "The volumes are spread evenly.");
+    assert!(expect(&mut emberfs("keys check --help"), 0, &[]).contains("--json"));
     let checks = said("doctor --config", &cluster.node_dir(1).join("config.toml"));
     assert_eq!(
         (&checks[0]["check"], &checks.last().unwrap()["failures"]),

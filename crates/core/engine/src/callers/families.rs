@@ -4,6 +4,7 @@
 //! and the processes that were born of a head while that had the lock. A node that is cut off cannot tell whether such
 //! a process is doing the holder's work, so it takes it that it is. A head that is an orphan, or whose parent is no
 //! head, may have been born of one. So it stays a member after its close if it is younger than the lock.
+//! Any head stays one if the lock may have passed on before it let go.
 //!
 //! A head's part ends when it unlocks, closes the file or exits. Nobody born after that is a member, so one lost lock
 //! cannot fence a service for ever. Nor are the children that a head starts once it has been told of the loss.
@@ -78,6 +79,8 @@ pub(crate) struct Head {
     pub ranks: Ranks,
     /// It opened the lock's open file. So it is older than the lock, even if they date from the same tick.
     pub is_opener: bool,
+    /// When it last closed or unlocked the file, unless the lock was [certainly held](super::sessions::Sessions::proven) then.
+    pub left_in_doubt: Option<Instant>,
     /// As `searched`, under an earlier daemon. Those members have their fences, and must not get second ones.
     #[serde(skip)]
     pub spared: Instant,
@@ -247,6 +250,7 @@ impl Table {
                     searched,
                     ranks,
                     is_opener,
+                    left_in_doubt: None,
                     spared,
                     left,
                 };
@@ -296,6 +300,15 @@ impl Table {
     pub(super) fn led_by(&self, process: ProcessId) -> impl Iterator<Item = (Serial, &Family)> {
         let leads = self.processes.get(process).into_iter().flat_map(|it| &it.leads);
         leads.map(|id| (*id, &self.families.by_id[id]))
+    }
+
+    /// Whether a lock may have passed on while a head that has left still had it. A renewal can show that it had not.
+    pub(super) fn may_have_left_late(&self, family: &Family, head: &Head) -> bool {
+        head.left_in_doubt.is_some_and(|left| self.is_in_doubt_at(family, left))
+    }
+
+    fn is_in_doubt_at(&self, family: &Family, time: Instant) -> bool {
+        family.lost.is_some() || time >= self.sessions.proven(family.file.volume)
     }
 
     /// Notes that a head has been told of the loss of its locks.
@@ -394,14 +407,26 @@ impl Callers {
     /// Notes that a process has closed a descriptor for a lock's open file, or `has_unlocked` it.
     pub fn note_leaving(&self, id: Serial, process: ProcessId, has_unlocked: bool, now: Instant) {
         let table = &mut *self.write();
-        let family = table.families.get_mut(id);
-        if (family.lost.is_some() || now >= table.sessions.get(family.file.volume).1)
-            && let Some(head) = family.head_mut(process)
-            && head.until == Instant::NEVER
-        {
-            head.ranks.until = self.host().newest_rank();
+        let family = &table.families.by_id[&id];
+        let has_lapsed = family.lost.is_some() || now >= table.sessions.get(family.file.volume).1;
+        let is_late = family.taker != Some(process) && table.is_in_doubt_at(family, now);
+        if let Some(head) = table.families.get_mut(id).head_mut(process) {
+            if is_late && !head.is_done {
+                head.left_in_doubt = Some(now);
+            }
+            if has_lapsed && head.until == Instant::NEVER {
+                head.ranks.until = self.host().newest_rank();
+            }
         }
         table.note_leaving(id, process, has_unlocked, now);
+    }
+
+    /// Frees a head that left while its lock was in doubt, unless that is lost. Returns whether it has.
+    pub fn clear_doubt(&self, id: Serial, process: ProcessId, left: Instant) -> bool {
+        let mut table = self.write();
+        let family = table.families.by_id.get_mut(&id).filter(|it| it.lost.is_none());
+        let head = family.and_then(|it| it.head_mut(process));
+        head.is_some_and(|it| it.left_in_doubt.take_if(|it| *it == left).is_some())
     }
 
     /// Notes that a head had closed a lock's open file under an earlier daemon.
@@ -446,6 +471,10 @@ impl Callers {
         let lost = Some(table.take_serial());
         let family = table.families.get_mut(id);
         (family.lost, family.ends_unseen, family.needs_search) = (lost, ends_unseen, true);
+        let proven = table.sessions.proven(family.file.volume);
+        for head in &mut family.heads {
+            head.left_in_doubt.take_if(|left| *left < proven);
+        }
         let all = family.heads.iter().map(|it| it.process);
         // The exit of an earlier daemon's head has yet to be reported.
         let has_gone =

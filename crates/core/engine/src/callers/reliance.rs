@@ -14,8 +14,9 @@ use crossbeam_utils::sync::ShardedLockReadGuard;
 use emberfs_types::{Caller, Handle, Instant, ProcessId, VolumeId};
 use smallvec::SmallVec;
 
-use super::families::Family;
+use super::families::{Family, Head};
 use super::inspections::Question;
+use super::processes::Process;
 use super::{Callers, Serial, Table};
 use crate::Output;
 use crate::tags::LockedFiles;
@@ -116,6 +117,12 @@ impl Table {
                     continue;
                 }
                 let head = family.head(ancestor.0).expect("it leads the family");
+                if ancestor.0 == call.process
+                    && let Some(tie) = self.tie_of_late_leaver(family, head, own)
+                {
+                    ties.push((*id, family, tie));
+                    continue;
+                }
                 // A caller that has closed the file stands for an unknown parent.
                 let knows_parent =
                     || !own.is_orphan && own.parent.is_some_and(|it| family.head(it).is_some());
@@ -141,10 +148,7 @@ impl Table {
                     (Some(born), _) if !is_in_part(born) || born <= head.spared => None,
                     (_, None) => Some(Tie::Unsettled(Question::Birth(child.0))),
                     (_, Some(born)) if !is_untold(born) => None,
-                    _ => Some(match family.witness_for(head, &self.processes) {
-                        Some(taker) => Tie::Unsettled(Question::Descriptors(taker)),
-                        None => Tie::Member,
-                    }),
+                    _ => Some(self.tie_through(family, head)),
                 };
                 ties.extend(tie.map(|tie| (*id, family, tie)));
             }
@@ -157,6 +161,23 @@ impl Table {
         ties.extend(lent.filter(|it| it.1.lost.is_none()).map(|(id, it)| (id, it, Tie::Lent)));
         ties.retain(|it| !own.loss.is_fenced_for(it.0));
         ties
+    }
+
+    /// The tie of a head that may have had the lock when it passed on. If it may be the child that a told head has
+    /// started since, its ancestors decide.
+    fn tie_of_late_leaver(&self, family: &Family, head: &Head, own: &Process) -> Option<Tie> {
+        self.may_have_left_late(family, head).then_some(())?;
+        let Some(born) = own.looks.born else {
+            return Some(Tie::Unsettled(Question::Birth(head.process)));
+        };
+        let mut above = self.processes.lineage(head.process).filter_map(|it| family.head(it.0));
+        let may_be_later = born > family.taken.at && above.any(|it| it.told < Instant::NEVER);
+        (born > head.spared && !may_be_later).then(|| self.tie_through(family, head))
+    }
+
+    fn tie_through(&self, family: &Family, head: &Head) -> Tie {
+        let witness = family.witness_for(head, &self.processes);
+        witness.map_or(Tie::Member, |taker| Tie::Unsettled(Question::Descriptors(taker)))
     }
 
     /// When the session of a volume other than the call's may have expired, if it may have.

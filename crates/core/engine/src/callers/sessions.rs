@@ -28,6 +28,8 @@ struct Session {
     serial: Serial,
     /// Until when it is sure to last.
     until: Instant,
+    /// The same, even if the clock has skipped a pause. For a guest that is only until its last renewal was sent.
+    proven: Instant,
     /// Under `confirm_within`: until when this node relies on being the volume's primary.
     trusted: Instant,
     /// For each other volume: the note, its files, and the serial when it was asked for.
@@ -59,6 +61,11 @@ impl Sessions {
         self.by_volume.get(&volume).map(|it| (it.serial, it.until)).unwrap_or_default()
     }
 
+    /// The time before which a volume's locks were certainly held.
+    pub fn proven(&self, volume: VolumeId) -> Instant {
+        self.by_volume.get(&volume).map(|it| it.proven).unwrap_or_default()
+    }
+
     fn entry(&mut self, volume: VolumeId) -> &mut Session {
         self.by_volume.entry(volume).or_default()
     }
@@ -69,13 +76,13 @@ impl Sessions {
 }
 
 impl Callers {
-    pub fn renew_session(&self, volume: VolumeId, until: Instant) {
+    pub fn renew_session(&self, volume: VolumeId, until: Instant, proven: Instant) {
         let mut table = self.write();
         if table.sessions.get(volume).0 == Serial::default() {
             table.sessions.entry(volume).serial = table.take_serial();
         }
         let session = table.sessions.entry(volume);
-        session.until = until.max(session.until);
+        (session.until, session.proven) = (until.max(session.until), proven.max(session.proven));
     }
 
     /// Until when a volume's session is sure to last.

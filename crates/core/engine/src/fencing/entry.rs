@@ -46,7 +46,7 @@ pub(super) enum RecoveryEntry {
     /// This file may have lost another node's change. Each process is owed a failed fsync on the handles
     /// up to this one.
     Owed(FileId, owed_errors::Cause, Handle),
-    /// This process has had that error.
+    /// This process has had that error, or see [`Telling`].
     Told(FileId, ProcessId),
     /// Descriptors have been marked for the losses up to the start of this epoch.
     Present(VolumeId, Epoch),
@@ -64,20 +64,45 @@ pub(super) enum RecoveryEntry {
     Head(VolumeId, Instant, Head),
 }
 
-/// No file has this number, so a [`RecoveryEntry::Told`] with it is about a whole volume.
-pub(super) const WHOLE_VOLUME: InodeId = InodeId(0);
+/// What a [`RecoveryEntry::Told`] says of its process. All but the first are stored with an inode number that no file has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Telling {
+    /// It has had the error that this file owes.
+    Error(FileId),
+    /// Its fence on this volume calls for no error in any other.
+    Confined(VolumeId),
+    /// It is fenced, and has seen a read through the kernel fail.
+    KernelReadFailed(VolumeId),
+    /// It is fenced, and has seen a read in the library fail.
+    LibraryReadFailed(VolumeId),
+}
 
-/// Nor has any these. With one of them, a fenced process has seen a read fail: through the kernel, or in the
-/// library.
-pub(super) const KERNEL_READS: InodeId = InodeId(u64::MAX);
-pub(super) const ALL_READS: InodeId = InodeId(u64::MAX - 1);
+impl Telling {
+    const CONFINED: InodeId = InodeId(0);
+    const KERNEL_READ: InodeId = InodeId(u64::MAX);
+    const LIBRARY_READ: InodeId = InodeId(u64::MAX - 1);
 
-impl RecoveryEntry {
-    /// Says that a process's fence on this volume calls for no error in any other.
-    pub const fn confining(process: ProcessId, volume: VolumeId) -> Self {
-        Self::Told(FileId { volume, inode: WHOLE_VOLUME }, process)
+    pub const fn read(file: FileId) -> Self {
+        match file.inode {
+            Self::CONFINED => Self::Confined(file.volume),
+            Self::KERNEL_READ => Self::KernelReadFailed(file.volume),
+            Self::LIBRARY_READ => Self::LibraryReadFailed(file.volume),
+            _ => Self::Error(file),
+        }
     }
 
+    pub const fn entry(self, process: ProcessId) -> RecoveryEntry {
+        let file = match self {
+            Self::Error(file) => file,
+            Self::Confined(volume) => FileId { volume, inode: Self::CONFINED },
+            Self::KernelReadFailed(volume) => FileId { volume, inode: Self::KERNEL_READ },
+            Self::LibraryReadFailed(volume) => FileId { volume, inode: Self::LIBRARY_READ },
+        };
+        RecoveryEntry::Told(file, process)
+    }
+}
+
+impl RecoveryEntry {
     pub const fn volume(&self) -> VolumeId {
         match *self {
             Self::Open(_, file)
@@ -126,6 +151,22 @@ pub(crate) fn newest_handle(recovery_table: &impl RecoveryTable) -> Handle {
         _ => None,
     };
     entries.filter_map(handle_in).max().unwrap_or_default()
+}
+
+#[test]
+fn the_inode_numbers_that_no_file_has_keep_their_meanings() {
+    let volume = VolumeId(7);
+    let file = |inode| FileId { volume, inode: InodeId(inode) };
+    for (inode, telling) in [
+        (0, Telling::Confined(volume)),
+        (1, Telling::Error(file(1))),
+        (u64::MAX, Telling::KernelReadFailed(volume)),
+        (u64::MAX - 1, Telling::LibraryReadFailed(volume)),
+    ] {
+        assert_eq!(Telling::read(file(inode)), telling);
+        let entry = telling.entry(ProcessId::default());
+        assert!(matches!(entry, RecoveryEntry::Told(it, _) if it == file(inode)));
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::entry::{ALL_READS, KERNEL_READS};
+use super::entry::Telling;
 use super::{RecoveryEntry, Slot, Unconfirmed, Writers};
 use crate::callers::Reliant;
 
@@ -66,7 +66,7 @@ impl Fence {
 
 /// What a fence that has not been reported does to calls that change nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Reads {
+pub(super) enum Reads {
     #[default]
     Refused,
     /// A call through the kernel has failed. If that was the library's upgrade of a descriptor before
@@ -97,7 +97,7 @@ pub(super) struct Fences {
     sole_losers: BTreeMap<FileId, ProcessId>,
     /// The unreported [`Scope::Process`] fences that the next daemon would extend to every volume.
     unconfined: BTreeSet<(ProcessId, VolumeId)>,
-    /// The others, each with the [entry](RecoveryEntry::confining) that says so.
+    /// The others, each with the [entry](super::entry::Telling::Confined) that says so.
     confined: BTreeMap<(ProcessId, VolumeId), Slot>,
     /// The [`Scope::Process`] fences whose process has seen a read fail, each with the entry that says so.
     seen: BTreeMap<(ProcessId, VolumeId), Slot>,
@@ -295,7 +295,7 @@ impl<L: RecoveryTable> Writers<L> {
             self.fences.unconfined.extract_if(.., is_due).collect::<Vec<_>>()
         {
             if !self.fences.confined.contains_key(&key)
-                && let Some(slot) = self.store_if_room(&RecoveryEntry::confining(process, volume))
+                && let Some(slot) = self.store_if_room(&Telling::Confined(volume).entry(process))
             {
                 self.fences.confined.insert(key, slot);
             }
@@ -452,19 +452,25 @@ impl<L: RecoveryTable> Writers<L> {
             .by_scope
             .entry(Scope::Process(process, volume))
             .and_modify(|it| it.0.reads = reads);
-        let inode = if reads == Reads::Allowed { ALL_READS } else { KERNEL_READS };
-        if let Some(slot) =
-            self.store_if_room(&RecoveryEntry::Told(FileId { volume, inode }, process))
-        {
+        let telling = match reads {
+            Reads::Allowed => Telling::LibraryReadFailed(volume),
+            _ => Telling::KernelReadFailed(volume),
+        };
+        if let Some(slot) = self.store_if_room(&telling.entry(process)) {
             let older = self.fences.seen.insert((process, volume), slot);
             self.free(older);
         }
     }
 
     /// Takes such an entry of an earlier daemon, after its fences and before any new loss.
-    pub(super) fn recover_seen_refusal(&mut self, process: ProcessId, mark: FileId, slot: Slot) {
-        let reads = if mark.inode == ALL_READS { Reads::Allowed } else { Reads::RefusedInLibrary };
-        self.allow_reads(process, mark.volume, reads);
+    pub(super) fn recover_seen_refusal(
+        &mut self,
+        process: ProcessId,
+        volume: VolumeId,
+        reads: Reads,
+        slot: Slot,
+    ) {
+        self.allow_reads(process, volume, reads);
         self.free(Some(slot));
     }
 

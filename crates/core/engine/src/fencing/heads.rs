@@ -18,6 +18,8 @@ const HEADS_MAX: usize = 32_768;
 pub(super) struct StoredHeads {
     /// By the time at which their lock was taken, and by process.
     by_lock: BTreeMap<Instant, BTreeMap<ProcessId, (Head, Slot)>>,
+    /// The heads that left in doubt, with when they did, until a renewal of the lock's volume reaches past that.
+    in_doubt: BTreeMap<VolumeId, Vec<(Instant, Locker, ProcessId)>>,
     last_taken: Instant,
     has_overflowed: bool,
 }
@@ -53,10 +55,28 @@ impl<L: RecoveryTable> Writers<L> {
     /// keeps its entry until there are many such.
     pub(super) fn store_head(&mut self, volume: VolumeId, locker: Locker, process: ProcessId) {
         let (head, count) = self.callers.head_to_store(locker.family, process);
+        if let Some(left) = head.and_then(|it| it.left_in_doubt) {
+            self.heads.in_doubt.entry(volume).or_default().push((left, locker, process));
+        }
         if self.heads.by_lock.get(&locker.taken.at).is_some_and(|it| it.len() > count + count / 8) {
             self.store_heads(volume, locker);
         } else if let Some(head) = head {
             self.put_head(volume, locker.taken, head);
+        }
+    }
+
+    /// Takes a renewal, which has `proven` that the volume's locks were held before then. The next daemon would
+    /// not know that, so this frees the heads that left in doubt in their entries too.
+    pub fn renew_session(&mut self, volume: VolumeId, until: Instant, proven: Instant) {
+        self.callers.renew_session(volume, until, proven);
+        for head @ (left, locker, process) in
+            self.heads.in_doubt.remove(&volume).unwrap_or_default()
+        {
+            if left >= proven {
+                self.heads.in_doubt.entry(volume).or_default().push(head);
+            } else if self.callers.clear_doubt(locker.family, process, left) {
+                self.store_head(volume, locker, process);
+            }
         }
     }
 

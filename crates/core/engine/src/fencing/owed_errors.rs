@@ -12,6 +12,7 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::entry::Telling;
 use super::{RecoveryEntry, Slot, Writers};
 use crate::losses::LossNumber;
 
@@ -165,7 +166,7 @@ impl<L: RecoveryTable> Writers<L> {
         } else if told.len() >= TOLD_MAX {
             self.forget_told(file);
         }
-        let slot = self.store_if_room(&RecoveryEntry::Told(file, process));
+        let slot = self.store_if_room(&Telling::Error(file).entry(process));
         self.track_told(file, process, slot);
         true
     }

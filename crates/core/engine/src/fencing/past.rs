@@ -19,6 +19,6 @@ impl<L: RecoveryTable> Writers<L> {
     /// What a volume's primary must know before it replaces this node's session.
     pub fn past(&self, volume: VolumeId) -> Past {
         let has_lost_writes = self.has_lost_leased(volume);
-        Past { table_id: self.table_id, is_recent: false, has_lost_writes }
+        Past { table_id: self.table_id, has_lost_writes }
     }
 }

@@ -6,7 +6,8 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::entry::{ALL_READS, KERNEL_READS};
+use super::entry::Telling;
+use super::fences::Reads;
 use super::{FreeSlots, Locker, RecoveryEntry, Slot, Writers};
 use crate::callers::{Callers, Taken};
 use crate::message::RequestId;
@@ -127,16 +128,17 @@ impl<L: RecoveryTable> Writers<L> {
                 }
                 RecoveryEntry::Fence(scope, fence) => fences.push((scope, fence, slot)),
                 RecoveryEntry::Summary(volume, it) => summaries.push((volume, it, slot)),
-                RecoveryEntry::Told(file, process) if file.inode == super::entry::WHOLE_VOLUME => {
-                    this.recover_confinement(process, file.volume, slot);
-                }
-                RecoveryEntry::Told(file, process)
-                    if [KERNEL_READS, ALL_READS].contains(&file.inode) =>
-                {
-                    seen.push((process, file, slot));
-                }
+                RecoveryEntry::Told(file, process) => match Telling::read(file) {
+                    Telling::Error(_) => owed.push((recovery_entry, slot)),
+                    Telling::Confined(volume) => this.recover_confinement(process, volume, slot),
+                    Telling::KernelReadFailed(volume) => {
+                        seen.push((process, volume, Reads::RefusedInLibrary, slot));
+                    }
+                    Telling::LibraryReadFailed(volume) => {
+                        seen.push((process, volume, Reads::Allowed, slot));
+                    }
+                },
                 RecoveryEntry::Owed(..)
-                | RecoveryEntry::Told(..)
                 | RecoveryEntry::Present(..)
                 | RecoveryEntry::KnowsLosses(..) => {
                     owed.push((recovery_entry, slot));
@@ -146,8 +148,8 @@ impl<L: RecoveryTable> Writers<L> {
         this.recover_owed_errors(owed);
         this.recover_fences(fences);
         this.recover_summaries(summaries);
-        for (process, mark, slot) in seen {
-            this.recover_seen_refusal(process, mark, slot);
+        for (process, volume, reads, slot) in seen {
+            this.recover_seen_refusal(process, volume, reads, slot);
         }
         let lockers = lost_locks.iter().map(|it| it.1).chain(locks.iter().map(|it| it.1));
         this.retain_heads(&lockers.map(|it| it.taken.at).collect());

@@ -20,12 +20,11 @@ use emberfs_lease::GrantReason;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Change, Edit, Epoch, InodeId, Journal, Lock, LockMode, MetaKey, NodeId, Op, SharedArea,
-    Undecodable, read_meta,
 };
 
 use super::lost_leases::LostLeases;
 use super::replay::Owed;
-use super::sessions::{LISTED_SLOT, MISSED_SLOT};
+use super::stored_session::SessionEntry;
 use super::waits::Wait;
 use super::{Env, Job, Primary, Session};
 use crate::Shared;
@@ -95,14 +94,12 @@ impl Exposure {
         self.missed
     }
 
-    pub fn restore_listed(&mut self, entry: &[u8]) -> Result<(), Undecodable> {
-        self.listed = read_meta(entry)?;
-        Ok(())
+    pub fn restore_listed(&mut self, listed: Vec<InodeId>) {
+        self.listed = listed;
     }
 
-    pub fn restore_missed(&mut self, entry: &[u8]) -> Result<(), Undecodable> {
-        self.missed = read_meta(entry)?;
-        Ok(())
+    pub const fn restore_missed(&mut self, missed: Option<LossNumber>) {
+        self.missed = missed;
     }
 
     pub const fn lose_writes(&mut self) {
@@ -199,7 +196,7 @@ impl Primary {
     fn change_list(&mut self, node: NodeId, change: impl FnOnce(&mut Vec<InodeId>)) -> Change {
         let session = self.sessions.get_mut(&node).expect("the caller found the session");
         change(&mut session.exposure.listed);
-        Change::put_meta(MetaKey::CachedReply(node, LISTED_SLOT), &session.exposure.listed)
+        SessionEntry::Listed(session.exposure.listed.clone()).put(node)
     }
 
     /// Has an unlock or a downgrade wait, while its lock is the stream's only sign of leased writes.
@@ -375,8 +372,7 @@ impl Primary {
             && self.has_reserve(0, env)
         {
             let missed = Some(self.losses.list.last());
-            let change = Change::put_meta(MetaKey::CachedReply(node, MISSED_SLOT), &missed);
-            self.append(Edit::of([change]), None, env);
+            self.append(Edit::of([SessionEntry::Missed(missed).put(node)]), None, env);
             self.sessions.get_mut(&node).expect("it was just found").exposure.missed = missed;
         }
     }
@@ -407,13 +403,4 @@ impl Primary {
         }
         is_clear && recalls.is_empty()
     }
-}
-
-#[test]
-fn golden() {
-    emberfs_golden::Golden::new("session-exposure")
-        .text("slots", &format!("{MISSED_SLOT} {LISTED_SLOT}"))
-        .postcard::<Option<LossNumber>>("missed")
-        .postcard::<Vec<InodeId>>("listed")
-        .check();
 }

@@ -8,7 +8,8 @@
 //! any longer, and its writes are refused if they arrive later.
 //!
 //! None of this state is in the stream. So only the very next primary accepts a replay queue, since
-//! a later one cannot know whether the queue has already been passed over.
+//! a later one cannot know whether the queue has already been passed over. One that is known never to have
+//! served does not count.
 
 use std::time::Duration;
 
@@ -46,7 +47,8 @@ impl Primary {
     /// Accepts a session's report of its replay queue. Returns false if it is too late to replay
     /// it.
     pub(super) fn accept_replay(&mut self, node: NodeId, replay: Option<ReplayQueue>) -> bool {
-        let previous = self.history.iter().rev().nth(1).map(|&(epoch, _)| epoch);
+        let back = 1 + usize::from(self.follows_unserved);
+        let previous = self.history.iter().rev().nth(back).map(|&(epoch, _)| epoch);
         let session = self.sessions.get_mut(&node).expect("the caller found the session");
         match (session.owed, replay.filter(|replay| replay.upto > session.leased)) {
             (Owed::UpTo(_), _) => {}

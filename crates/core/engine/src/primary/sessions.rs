@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, Change, Edit, Epoch, Index, Instant, Journal, LATE, LeaseTerm, MetaKey, NodeId, Op,
-    Reply, SessionId, SharedArea, Undecodable, read_meta,
+    Answer, Change, Edit, Epoch, Index, Instant, Journal, LATE, MetaKey, NodeId, Op, Reply,
+    SessionId, SharedArea,
 };
 
 use super::losses::Exposure;
 use super::replay::Owed;
+use super::stored_session::{CachedReply, SessionEntry, SessionKey, put_reply};
 use super::{Env, HandoverState, Job, Primary};
 use crate::Shared;
 use crate::losses::LossNumber;
@@ -25,24 +26,6 @@ use crate::message::{
     Response, SLOTS, ToSession,
 };
 use crate::open_files::KnownOpen;
-use crate::tags::Reliance;
-
-/// This extra slot of the reply cache holds the session's count of leased writes.
-const LEASED_SLOT: u16 = SLOTS;
-/// This extra slot says whether the next primary must give the session a grace period to reclaim
-/// its callbacks.
-const CALLBACK_HOLDER_SLOT: u16 = SLOTS + 1;
-/// This extra slot says that the session owes no leased write, and gets no write lease. Its node has closed
-/// it, is stopping or is the primary.
-const CLOSED_SLOT: u16 = SLOTS + 2;
-/// This extra slot holds [`Session::table_id`], and an epoch that stands for a missing [`MISSED_SLOT`].
-const TABLE_SLOT: u16 = SLOTS + 3;
-/// This extra slot holds [`Session::recorded_term`]. Since version 2.
-const TERM_SLOT: u16 = SLOTS + 4;
-/// This extra slot holds [`Exposure::missed`]. Since version 3.
-pub(super) const MISSED_SLOT: u16 = SLOTS + 5;
-/// This extra slot lists the shared files on which the session may have a write lease. Since version 3.
-pub(super) const LISTED_SLOT: u16 = SLOTS + 6;
 
 /// A call can wait for a whole new term after waiting this long, and still meet its deadline.
 const SILENCE_MAX: Duration = Duration::from_millis(400);
@@ -75,14 +58,14 @@ pub(super) struct Session {
     /// A leased write has been refused, or the node has closed the session, or the volume may have gone
     /// back in time since it was opened. The session then only waits to be replaced or to expire.
     pub refused: bool,
-    /// What the stream says in [`CALLBACK_HOLDER_SLOT`].
+    /// What the stream says in [`SessionEntry::CallbackHolder`].
     pub is_recorded_holder: bool,
     /// How much of its term was left when the primary of this epoch began a handover. The successor in
     /// that handover need not wait longer for the node's callbacks.
     pub recorded_term: Option<(Epoch, Duration)>,
     /// When that term ends. No renewal goes beyond it during the handover.
     handed_on_until: Instant,
-    /// Whether the stream has [`CLOSED_SLOT`].
+    /// Whether the stream has [`SessionEntry::Closed`].
     pub is_recorded_closed: bool,
     /// The calls that have been accepted and not yet answered.
     pub in_progress: BTreeSet<RequestId>,
@@ -92,12 +75,6 @@ pub(super) struct Session {
     first_untaken: RequestId,
     pub open_files: KnownOpen,
     pub exposure: Exposure,
-}
-
-/// The last call made through a slot.
-struct CachedReply {
-    request_id: RequestId,
-    answer: Answer,
 }
 
 impl Session {
@@ -129,28 +106,28 @@ impl Session {
         }
     }
 
-    pub fn restore_cached_reply(&mut self, slot: u16, meta: &[u8]) -> Result<(), Undecodable> {
-        if slot == LEASED_SLOT {
-            self.leased = read_meta(meta)?;
-        } else if slot == CALLBACK_HOLDER_SLOT {
-            self.is_recorded_holder = read_meta(meta)?;
-        } else if slot == TABLE_SLOT {
-            let (table_id, missed_takeover) = read_meta(meta)?;
-            self.table_id = Some(table_id);
-            self.exposure = Exposure::having_missed(Some(LossNumber::first_of(missed_takeover)));
-        } else if slot == MISSED_SLOT {
-            self.exposure.restore_missed(meta)?;
-        } else if slot == LISTED_SLOT {
-            self.exposure.restore_listed(meta)?;
-        } else if slot == TERM_SLOT {
-            self.recorded_term = Some(read_meta(meta)?);
-        } else if slot == CLOSED_SLOT {
-            self.is_recorded_closed = read_meta(meta)?;
-        } else {
-            let (request_id, answer) = read_meta(meta)?;
-            self.reply_cache.insert(slot, CachedReply { request_id, answer });
+    pub fn restore(&mut self, entry: SessionEntry) {
+        match entry {
+            SessionEntry::Reply(slot, reply) => drop(self.reply_cache.insert(slot, reply)),
+            SessionEntry::Leased(count) => self.leased = count,
+            SessionEntry::CallbackHolder(is_holder) => self.is_recorded_holder = is_holder,
+            SessionEntry::Closed(is_closed) => self.is_recorded_closed = is_closed,
+            SessionEntry::Table(id) => self.table_id = Some(id),
+            SessionEntry::Term(epoch, left) => self.recorded_term = Some((epoch, left)),
+            SessionEntry::Missed(missed) => self.exposure.restore_missed(missed),
+            SessionEntry::Listed(files) => self.exposure.restore_listed(files),
         }
-        Ok(())
+    }
+
+    /// The entries that the stream may have for this session.
+    fn stored_keys(&self) -> impl Iterator<Item = SessionKey> {
+        let replies = self.reply_cache.keys().map(|&slot| SessionKey::Reply(slot));
+        replies
+            .chain([SessionKey::Leased, SessionKey::CallbackHolder])
+            .chain(self.is_recorded_closed.then_some(SessionKey::Closed))
+            .chain(self.table_id.map(|_| SessionKey::Table))
+            .chain(self.recorded_term.map(|_| SessionKey::Term))
+            .chain([SessionKey::Missed, SessionKey::Listed])
     }
 
     /// Remembers that a call has been executed.
@@ -185,11 +162,10 @@ impl Session {
 /// The metadata entry that tells a later primary that a call has been executed, and with what
 /// result.
 pub(super) fn cached_reply(job: &Job, answer: &Answer) -> Option<Change> {
-    let key = |slot| MetaKey::CachedReply(job.node, slot);
     match job.request.dedup {
         Dedup::Idempotent => None,
-        Dedup::Slot(slot) => Some(Change::put_meta(key(slot), &(job.request.request_id, answer))),
-        Dedup::Leased => Some(Change::put_meta(key(LEASED_SLOT), &(job.request.after + 1))),
+        Dedup::Slot(slot) => Some(put_reply(job.node, slot, job.request.request_id, answer)),
+        Dedup::Leased => Some(SessionEntry::Leased(job.request.after + 1).put(job.node)),
     }
 }
 
@@ -213,7 +189,7 @@ impl Primary {
         let opener = self.sessions.get(&node).and_then(|session| session.attempt);
         let is_displaced = opener.is_some_and(|it| env.replicator.is_displaced(node, it.0));
         match *request {
-            Request::OpenAfter { attempt: (sender, _), .. } => {
+            Request::Open { attempt: (sender, _), .. } => {
                 let names_none = sender.server() == emberfs_types::ServerId::default();
                 is_displaced || !(names_none || env.replicator.is_named(node, sender))
             }
@@ -235,7 +211,7 @@ impl Primary {
         let now = env.shared.now;
         self.note_follower(node, env.shared);
         let (id, request) = match request {
-            Request::OpenAfter { attempt, replaces, sent, past } => {
+            Request::Open { attempt, replaces, sent, past } => {
                 self.settle_past(node, replaces, past);
                 self.open(node, (attempt, replaces, past.table_id), env);
                 let is_occupied = replaces.is_none()
@@ -247,10 +223,7 @@ impl Primary {
             Request::Following { has_callbacks: false } => {
                 return self.stop_awaiting(node, env.shared);
             }
-            Request::Search
-            | Request::Following { .. }
-            | Request::Open { .. }
-            | Request::Abandon(_) => return,
+            Request::Search | Request::Following { .. } => return,
         };
         let (lease, is_unconfirmed) = (self.lease(env), self.unconfirmed.is_overdue(now));
         let is_leaving = self.handover == HandoverState::Leaving;
@@ -298,27 +271,12 @@ impl Primary {
                         self.history.iter().copied().filter(|&(epoch, _)| epoch >= from).collect()
                     });
                     let (stuck, space) = (self.commits.stuck_for(now), self.space());
-                    let renewed = ToSession::Renewed { sent, term, stuck, history, space };
-                    let response = if env.shared.lease_term < LeaseTerm::LONGEST {
-                        Response::InTerm(id, renewed, env.shared.lease_term)
-                    } else {
-                        Response::In(id, renewed)
-                    };
-                    self.confirm_renewal(node, response, env);
+                    let whole = env.shared.lease_term;
+                    let renewed = ToSession::Renewed { sent, term, whole, stuck, history, space };
+                    self.confirm_renewal(node, Response::In(id, renewed), env);
                 }
             }
             InSession::Call(request) => self.accept(job(request), env),
-            InSession::CallByHolder(request) => {
-                self.accept(job(CallRequest { is_by_holder: true, ..request }), env);
-            }
-            InSession::CallOnPremise { mut call, is_by_holder, until: None, premise } => {
-                (call.is_by_holder, call.caller.premise) = (is_by_holder, Some(premise));
-                self.accept(job(*call), env);
-            }
-            InSession::TaggedCall { mut call, is_by_holder, premise, tags } => {
-                (call.is_by_holder, call.caller.premise) = (is_by_holder, premise);
-                self.accept(job(CallRequest { reliance: Reliance::Tags(tags), ..*call }), env);
-            }
             InSession::WantTag { volume, files, asked } => {
                 self.give_tag((node, id), (volume, files), asked, env);
             }
@@ -338,10 +296,7 @@ impl Primary {
                 }
                 self.retry_parked(env);
             }
-            InSession::GuardedCall { .. }
-            | InSession::CallOnPremise { until: Some(_), .. }
-            | InSession::LossNoted(..)
-            | InSession::Warned(_) => {}
+            InSession::Warned(_) => {}
             InSession::Waited(ages) => self.locks.note_earlier_waits(id, &ages, now),
             InSession::WantsNoLeases => session.wants_leases = false,
             InSession::Stopping => self.record_closed(node, env),
@@ -470,15 +425,14 @@ impl Primary {
                     return self.queue_opening(node, opening, env.shared);
                 }
                 let id = SessionId(self.commits.last().next().0);
-                let slot = |slot| MetaKey::CachedReply(node, slot);
                 let mut edit = Edit::of([
                     Change::put_meta(MetaKey::Session(node), &id),
-                    Change::put_meta(slot(TABLE_SLOT), &(table_id, Epoch::default())),
-                    Change::put_meta(slot(MISSED_SLOT), &missed),
+                    SessionEntry::Table(table_id).put(node),
+                    SessionEntry::Missed(missed).put(node),
                 ]);
                 let is_recorded_closed = node == env.shared.config.node;
                 if is_recorded_closed {
-                    edit.changes.push(Change::put_meta(slot(CLOSED_SLOT), &true));
+                    edit.changes.push(SessionEntry::Closed(true).put(node));
                 }
                 let exposure = Exposure::having_missed(missed);
                 self.append(edit, None, env);
@@ -523,11 +477,8 @@ impl Primary {
             let now = env.shared.now;
             let (term, stuck) =
                 (env.replicator.lease(self.volume) - now, self.commits.stuck_for(now));
-            let response = match env.shared.lease_term {
-                LeaseTerm::LONGEST => Response::Opening { sent, term, stuck },
-                whole => Response::OpeningInTerm { sent, term, stuck, whole },
-            };
-            self.respond(node, response, env.shared);
+            let whole = env.shared.lease_term;
+            self.respond(node, Response::Opening { sent, term, whole, stuck }, env.shared);
         }
     }
 
@@ -570,7 +521,7 @@ impl Primary {
             return false;
         }
         let term = (self.epoch, left);
-        let change = Change::put_meta(MetaKey::CachedReply(node, TERM_SLOT), &term);
+        let change = SessionEntry::Term(self.epoch, left).put(node);
         self.append(Edit::of([change]), None, env);
         let session = self.sessions.get_mut(&node).expect("the caller found the session");
         (session.recorded_term, session.handed_on_until) = (Some(term), now + left);
@@ -586,8 +537,7 @@ impl Primary {
         if self.sessions[&node].is_recorded_holder != callbacks && self.has_reserve(0, env) {
             let session = self.sessions.get_mut(&node).expect("the caller found the session");
             session.is_recorded_holder = callbacks;
-            let change =
-                Change::put_meta(MetaKey::CachedReply(node, CALLBACK_HOLDER_SLOT), &callbacks);
+            let change = SessionEntry::CallbackHolder(callbacks).put(node);
             self.append(Edit::of([change]), None, env);
         }
         self.sessions[&node].is_recorded_holder || !callbacks
@@ -608,7 +558,7 @@ impl Primary {
         if records {
             let session = self.sessions.get_mut(&node).expect("the caller found the session");
             session.is_recorded_closed = true;
-            let change = Change::put_meta(MetaKey::CachedReply(node, CLOSED_SLOT), &true);
+            let change = SessionEntry::Closed(true).put(node);
             self.append(Edit::of([change]), None, env);
         }
     }
@@ -624,14 +574,14 @@ impl Primary {
         }
     }
 
-    /// Lets a session have write leases again, once the reason for [`CLOSED_SLOT`] has passed. No lease
+    /// Lets a session have write leases again, once the reason for [`SessionEntry::Closed`] has passed. No lease
     /// leaves before that is committed.
     fn reopen<J: Journal, S>(&mut self, node: NodeId, env: &mut Env<'_, J, S>) {
         if self.sessions[&node].is_recorded_closed
             && node != env.shared.config.node
             && self.has_reserve(0, env)
         {
-            let change = Change::RemoveMeta(MetaKey::CachedReply(node, CLOSED_SLOT));
+            let change = Change::RemoveMeta(SessionKey::Closed.of(node));
             let index = self.append(Edit::of([change]), None, env);
             self.commits.set_min_dependency(index);
             let session = self.sessions.get_mut(&node).expect("the caller found the session");
@@ -650,13 +600,8 @@ impl Primary {
             return false;
         }
         let Some(session) = self.sessions.get(&node) else { return true };
-        let slots = session.reply_cache.keys().copied().chain([LEASED_SLOT, CALLBACK_HOLDER_SLOT]);
-        let slots = slots.chain(session.is_recorded_closed.then_some(CLOSED_SLOT));
-        let slots = slots.chain(session.table_id.map(|_| TABLE_SLOT));
-        let slots = slots.chain(session.recorded_term.map(|_| TERM_SLOT));
-        let slots = slots.chain([MISSED_SLOT, LISTED_SLOT]);
         let metadata =
-            slots.map(|slot| MetaKey::CachedReply(node, slot)).chain([MetaKey::Session(node)]);
+            session.stored_keys().map(|key| key.of(node)).chain([MetaKey::Session(node)]);
         let mut edit = Edit::of(metadata.map(Change::RemoveMeta));
         let losses = self.plan_loss(node, &mut edit, env);
         if !self.has_reserve(edit.encode().len(), env) {
@@ -717,38 +662,4 @@ impl Primary {
             session.expires = session.expires.max(now + WAKING_GRACE);
         }
     }
-}
-
-#[test]
-fn golden() {
-    use emberfs_types::{CopyMetadata, InodeId, Quota, Usage, VolumeId, Xattrs};
-    let mut xattrs = Xattrs::default();
-    xattrs.set("user.name".into(), Some("value".into()));
-    emberfs_golden::Golden::new("records")
-        .postcard::<Vec<Change>>("changes")
-        .postcard::<Index>("epoch start")
-        .postcard::<(Epoch, InodeId)>("next inode")
-        .postcard::<SessionId>("session")
-        .postcard::<(RequestId, Answer)>("cached reply")
-        .postcard::<VolumeId>("next volume")
-        .postcard::<Usage>("usage")
-        .postcard::<Quota>("quota")
-        .postcard::<emberfs_types::Junction>("junction")
-        .postcard::<CopyMetadata>("copy metadata")
-        .postcard::<Vec<emberfs_types::EpochId>>("lineage")
-        .text("reserved slots", &format!("{LEASED_SLOT} {CALLBACK_HOLDER_SLOT}"))
-        .bytes("extended attributes", xattrs.encode())
-        .check();
-    emberfs_golden::Golden::new("standby-entry")
-        .postcard::<emberfs_types::Standby>("entry")
-        .check();
-    emberfs_golden::Golden::new("closed-session").text("slot", &CLOSED_SLOT.to_string()).check();
-    emberfs_golden::Golden::new("session-table")
-        .text("slot", &TABLE_SLOT.to_string())
-        .postcard::<(u64, Epoch)>("table")
-        .check();
-    emberfs_golden::Golden::new("session-term")
-        .text("slot", &TERM_SLOT.to_string())
-        .postcard::<(Epoch, Duration)>("term")
-        .check();
 }

@@ -108,20 +108,9 @@ impl Route {
         }
     }
 
-    pub(super) fn send_call(&self, mut call: CallRequest, shared: &mut Shared) {
+    pub(super) fn send_call(&self, call: CallRequest, shared: &mut Shared) {
         assert!(!matches!(call.reliance, Reliance::Local(_)) || self.checks_locally(shared));
-        let (is_by_holder, premise) = (call.is_by_holder, call.caller.premise);
-        let request = match (&mut call.reliance, premise) {
-            (Reliance::Tags(tags), _) => {
-                let tags = std::mem::take(tags);
-                InSession::TaggedCall { call: call.into(), is_by_holder, premise, tags }
-            }
-            (_, Some(premise)) => {
-                InSession::CallOnPremise { call: call.into(), is_by_holder, until: None, premise }
-            }
-            (_, None) => InSession::Call(call),
-        };
-        self.tell(request, shared);
+        self.tell(InSession::Call(call), shared);
     }
 
     /// Takes the primary's refusal of a guarded call. Its lock may be lost, or only its tag may be old.

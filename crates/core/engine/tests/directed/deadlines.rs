@@ -514,6 +514,20 @@ fn a_directorys_upgrade_does_not_start_afresh_after_a_files() {
     assert_in_time(&rig, began);
 }
 
+#[test]
+fn a_directorys_upgrade_does_not_start_afresh_after_a_late_adoption() {
+    let mut rig = Rig::new();
+    let open = rig.create(D);
+    let began = rig.now();
+    (rig.recipient, rig.task) = (Recipient::Adoption, emberfs_types::Task::Thread(1));
+    rig.lose(|_, _, message| message.contains("CallRequest"));
+    let top = Open { file: FileId::ROOT, ..open };
+    assert_eq!(rig.call(top, lookup("file")), Err(Errno::EIO));
+    (rig.recipient, rig.task) = (Recipient::Upgrade, emberfs_types::Task::Unknown);
+    assert_eq!(rig.call(top, lookup("directory")), Err(Errno::EIO));
+    assert_in_time(&rig, began);
+}
+
 /// A call has several steps, and the first may fail without ending it, as an upgrade does.
 #[test]
 fn a_call_that_began_late_in_a_long_stop_does_not_start_afresh_at_its_next_step() {

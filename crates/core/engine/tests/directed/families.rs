@@ -7,7 +7,7 @@ use emberfs_types::{
 };
 
 use crate::exits::run_both;
-use crate::rig::{B, D, Open, Rig, create, write};
+use crate::rig::{A, B, D, Open, Rig, create, write};
 
 const SECOND: Duration = Duration::from_secs(1);
 const READ: Op = Op::Read { offset: 0, len: 100 };
@@ -50,6 +50,11 @@ fn take(rig: &mut Rig, holder: Open, kind: Kind) {
 fn close(rig: &mut Rig, by: Open) {
     let closing = set(LockOwner::Range(by.pid.into()), LockMode::Unlocked);
     rig.call_as(PageCacheRole::Uncached, by, closing).unwrap();
+}
+
+fn begin_close(rig: &mut Rig, by: Open) {
+    rig.begin_mounted(by, set(LockOwner::Range(by.pid.into()), LockMode::Unlocked));
+    rig.run(SECOND / 100);
 }
 
 fn lose_locks(rig: &mut Rig, fault: Fault) {
@@ -444,6 +449,91 @@ fn an_opener_that_has_closed_is_no_member_although_its_lock_dates_from_the_tick_
         lose_locks(rig, fault);
         assert!(!is_fenced(rig, shell) && is_fenced(rig, child), "{fault:?}");
     }
+}
+
+/// `TL3s`.
+#[test]
+fn a_sharer_that_closes_once_the_lock_may_have_passed_on_is_fenced_once() {
+    for fault in [Fault::Cut, Fault::Crash] {
+        for searches in [false, true] {
+            let rig = &mut Rig::new();
+            let shell = rig.create(D);
+            let elder = rig.fork(shell);
+            rig.run(SECOND / 10);
+            share_flock(rig, shell);
+            rig.searches = searches;
+            rig.isolate(&[D]);
+            rig.run(8 * SECOND);
+            for sharer in [shell, elder] {
+                begin_close(rig, sharer);
+            }
+            rig.heal();
+            (fault == Fault::Crash).then(|| rig.crash(D));
+            rig.run(3 * SECOND);
+            for sharer in [shell, elder] {
+                let fenced = [is_fenced(rig, sharer), is_fenced(rig, sharer)];
+                assert_eq!(fenced, [true, false], "{fault:?}, searches: {searches}");
+            }
+        }
+    }
+}
+
+/// `TL3s`.
+#[test]
+fn an_elder_sharer_that_closes_a_lost_locks_file_before_any_search_is_fenced() {
+    let rig = &mut Rig::new();
+    let shell = rig.create(D);
+    let elder = rig.fork(shell);
+    rig.run(SECOND / 10);
+    share_flock(rig, shell);
+    rig.searches = false;
+    lose_locks(rig, Fault::Crash);
+    begin_close(rig, elder);
+    assert!(is_fenced(rig, elder));
+}
+
+/// `TL3s`.
+#[test]
+fn a_sharer_in_a_guest_that_closes_after_an_unseen_pause_is_fenced() {
+    let rig = &mut Rig::of_guests();
+    let shell = rig.create(D);
+    share_flock(rig, shell);
+    rig.paused = vec![D];
+    rig.isolate(&[D]);
+    rig.run(8 * SECOND);
+    rig.paused.clear();
+    begin_close(rig, shell);
+    rig.heal();
+    rig.run(3 * SECOND);
+    assert_eq!([is_fenced(rig, shell), is_fenced(rig, shell)], [true, false]);
+}
+
+#[test]
+fn a_sharer_in_a_guest_is_no_member_once_a_renewal_has_followed_its_close() {
+    for fault in [Fault::Cut, Fault::Crash, Fault::LaterCrash] {
+        let rig = &mut Rig::of_guests();
+        let shell = rig.create(D);
+        let child = share_flock(rig, shell);
+        close(rig, shell);
+        rig.run(SECOND);
+        lose_locks(rig, fault);
+        assert!(!is_fenced(rig, shell) && is_fenced(rig, child), "{fault:?}");
+    }
+}
+
+#[test]
+fn a_sharer_that_closed_in_a_takeover_which_the_lock_survived_is_no_member() {
+    let rig = &mut Rig::new();
+    let shell = rig.create(D);
+    let child = share_flock(rig, shell);
+    rig.isolate(&[A, D]);
+    rig.run(3 * SECOND);
+    begin_close(rig, shell);
+    rig.isolate(&[A]);
+    rig.run(5 * SECOND);
+    assert!(!is_fenced(rig, child), "the lock was lost too early");
+    lose_locks(rig, Fault::Cut);
+    assert!(!is_fenced(rig, shell) && is_fenced(rig, child));
 }
 
 #[test]

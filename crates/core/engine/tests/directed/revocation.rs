@@ -529,3 +529,24 @@ fn a_late_change_ends_with_its_lock_although_the_clocks_of_all_copies_stop() {
     pair.run(EXPIRY);
     pair.assert_late_call_is_refused(D);
 }
+
+#[test]
+fn a_late_read_ends_with_its_lock_although_all_clocks_stop() {
+    let mut pair = beside_guests(Rig::of_guests(), &[D]);
+    pair.call(pair.writer, READ).unwrap();
+    let next = pair.data.open(B, pair.writer.file);
+    pair.data.delay(|from, _, message| from == D && message.contains("Call"));
+    let read = pair.data.begin(pair.writer, READ);
+    pair.run(MOMENT);
+    (pair.locks.paused, pair.data.paused) = (vec![D], vec![A, B, C, D]);
+    pair.run(EXPIRY + SECOND);
+    pair.data.paused = vec![D];
+    assert_eq!(pair.call(pair.rival, flock(pair.rival, true)), Ok(Reply::Done));
+    pair.data.begin(next, write("next"));
+    pair.run(MOMENT);
+    pair.data.heal();
+    pair.run(MOMENT);
+    (pair.locks.paused, pair.data.paused) = Default::default();
+    let is_new = matches!(pair.finish(read), Ok(Reply::Data(data)) if !data.is_empty());
+    assert!(!is_new, "the next holder's write has been read under the lock");
+}

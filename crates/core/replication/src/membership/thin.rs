@@ -26,7 +26,7 @@ use crate::message::{Condition, Topic, VoterState};
 use crate::repair::Repairs;
 use crate::term::Role;
 
-/// After a restart of both other copies, a thin one may be given needlessly what was written in this time.
+/// After a restart of all three copies, a thin one may be given needlessly what was written in this time.
 const STORE_INTERVAL: Duration = Duration::from_secs(30);
 
 /// The greatest horizon that a copy knows of. It outlasts a takeover, after which an absent copy cannot
@@ -92,12 +92,15 @@ impl VolumeCopy {
         if self.is_abandoned(self.horizon.known) { Position::default() } else { self.horizon.known }
     }
 
-    /// Puts the horizon in the journal from time to time. Returns when to call it again.
+    /// Puts the horizon in the journal from time to time. A primary does so at once when a replica falls silent,
+    /// since the horizon then stands still, and could not be computed again. Returns when to call it again.
     pub fn store_horizon(&mut self, cx: &Cx<'_>) -> Instant {
+        let peers = self.serving().map_or(&[][..], |leading| &leading.peers);
+        let stands_still = peers.iter().any(|it| !it.is_reached(cx.now));
         let Horizon { known, stored, store_at } = &mut self.horizon;
         if known == stored || cx.version < Version::V5 {
             return Instant::NEVER;
-        } else if cx.now < *store_at {
+        } else if cx.now < *store_at && !stands_still {
             return *store_at;
         }
         (*stored, *store_at) = (*known, cx.now + STORE_INTERVAL);

@@ -217,6 +217,11 @@ impl<J: Journal> Replicator<J> {
         self.copies.all.values().any(|copy| !copy.has_left(&self.cx))
     }
 
+    /// The same for one volume.
+    pub fn holds(&self, volume: VolumeId) -> bool {
+        self.copies.all.get(&volume).is_some_and(|copy| !copy.has_left(&self.cx))
+    }
+
     /// What an operator can see. Durations are as of the last input or turn.
     pub fn status(&self, now: Instant) -> Status {
         let held = self.copies.all.values().filter(|copy| !copy.has_left(&self.cx));

@@ -13,6 +13,7 @@ use crate::context::Cx;
 use crate::copy::VolumeCopy;
 use crate::message::{Fetch, SnapshotChunk, Topic, TransferId};
 use crate::resync::pacer::{self, ChunkSize, Direction};
+use crate::resync::resends::Resends;
 use crate::resync::rounds::Rounds;
 use crate::term::{Role, Term};
 
@@ -20,9 +21,6 @@ pub(crate) const CHUNKS_IN_FLIGHT: u32 = 4;
 
 /// A snapshot pins disk space, so one whose importer has been silent this long is let go.
 const IMPORTER_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Bytes a second that may be sent again. On a slow link, what seems lost may be on its way.
-const RESEND_RATE: f64 = 2.5e6;
 
 #[derive(Default)]
 pub(crate) struct Exports {
@@ -44,7 +42,7 @@ struct Export {
     read_at: Option<Instant>,
     /// Set if the importer has asked for small chunks.
     size: Option<ChunkSize>,
-    resend_at: Instant,
+    resends: Resends,
     expires: Instant,
 }
 
@@ -65,6 +63,10 @@ fn release_snapshot(cx: &mut Cx<'_>, id: ExportId) {
     if cx.exports.remove(&id).is_some() {
         cx.store(StoreJob::EndExport(id));
     }
+}
+
+fn measure(part: &SnapshotChunk) -> (u32, usize) {
+    (part.number, part.chunk.body.len())
 }
 
 /// The rounds of `importer`, if this copy is its primary.
@@ -105,19 +107,18 @@ impl VolumeCopy {
             {
                 export.expires = cx.now + IMPORTER_TIMEOUT;
                 while export.applied < fetch.applied && export.chunks.pop_front().is_some() {
+                    export.resends.note_applied(export.applied);
                     export.applied += 1;
                     if let Some(rounds) = rounds_of(&mut self.term, from) {
                         rounds.handle_progress(cx.now);
                     }
                 }
-                let resends = fetch.again && cx.now >= export.resend_at;
-                for part in export.chunks.iter().filter(|it| resends && it.number >= fetch.received)
-                {
-                    let bytes = part.chunk.body.len();
-                    self.exports.bytes += bytes as u64;
-                    export.resend_at = export.resend_at.max(cx.now)
-                        + Duration::from_secs_f64(bytes as f64 / RESEND_RATE);
-                    cx.send(from, self.volume, Topic::SnapshotChunk(part.clone()));
+                let missing = export.chunks.iter().filter(|it| it.number >= fetch.received);
+                if fetch.again && export.resends.begin(cx.now, missing.clone().map(measure)) {
+                    for part in missing {
+                        self.exports.bytes += part.chunk.body.len() as u64;
+                        cx.send(from, self.volume, Topic::SnapshotChunk(part.clone()));
+                    }
                 }
             }
             _ if fetch.export.is_some() || !is_source || self.committed.get() < fetch.at_least => {
@@ -159,8 +160,8 @@ impl VolumeCopy {
             is_reading: false,
             is_whole: false,
             read_at: pacer::is_paced(wanted).then_some(cx.now),
-            size: wanted.is_gentle.then(|| ChunkSize::new(cx.now)),
-            resend_at: cx.now,
+            size: wanted.is_gentle.then(|| ChunkSize::new(cx.now, &cx.totals.pacer())),
+            resends: Resends::default(),
             expires: cx.now + IMPORTER_TIMEOUT,
         };
         self.exports.running.insert(importer, export);
@@ -179,11 +180,11 @@ impl VolumeCopy {
         if chunk.last {
             release_snapshot(cx, id);
         }
-        if let Some(size) = &mut export.size {
-            size.note_chunk(cx.now, chunk.body.len());
-        }
         if let Some(read_at) = &mut export.read_at {
             *read_at = cx.totals.pacer().book(cx.now, Direction::Sent, chunk.body.len());
+        }
+        if let Some(size) = &mut export.size {
+            size.note_chunk(cx.now, chunk.body.len(), &cx.totals.pacer());
         }
         self.exports.bytes += chunk.body.len() as u64;
         let replacement = self.term.leading_mut().and_then(|it| it.replacement.as_mut());
@@ -194,6 +195,9 @@ impl VolumeCopy {
         let part = SnapshotChunk { transfer, export: id, epoch: self.term.epoch(), number, chunk };
         cx.send(importer, self.volume, Topic::SnapshotChunk(part.clone()));
         export.chunks.push_back(part);
+        if export.size.is_some() {
+            export.resends.postpone(cx.now, export.chunks.iter().map(measure));
+        }
     }
 
     /// Asks the shared area for as many chunks as the window allows. Returns when an export will

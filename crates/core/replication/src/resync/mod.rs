@@ -5,4 +5,5 @@ pub(crate) mod import;
 pub(crate) mod joining;
 pub(crate) mod pacer;
 pub(crate) mod recovery;
+mod resends;
 pub(crate) mod rounds;

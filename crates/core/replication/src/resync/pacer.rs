@@ -127,6 +127,8 @@ pub(crate) struct RebuildPacer {
     rate: f64,
     floor: Option<f64>,
     accounts: BTreeMap<Direction, Account>,
+    /// The bytes that have ever been booked as sent.
+    sent: u64,
     interval_began: Instant,
     /// Commits and flushes, as the node has timed them.
     commits: Latencies,
@@ -181,6 +183,9 @@ impl RebuildPacer {
         let cost =
             Duration::from_secs_f64(bytes as f64 / self.rate.min(RATE_MAX).max(self.floor()));
         let earliest = Instant(now.0.saturating_sub(BURST.as_nanos() as u64));
+        if direction == Direction::Sent {
+            self.sent += bytes as u64;
+        }
         let account = self.accounts.entry(direction).or_default();
         account.bytes += bytes;
         account.paid_at = earliest.max(account.paid_at) + cost;
@@ -232,31 +237,45 @@ impl RebuildPacer {
 /// Sizes the chunks for a new copy. Mail can wait behind a chunk on the wire, but each chunk wakes several
 /// threads. So one carries a few milliseconds' worth at the rate that the transfer reaches.
 /// That rate reflects the pacers of both nodes.
+///
+/// Only a few chunks are in flight, so on a busy or distant node that rule alone would shrink the chunks and the
+/// rate without end. They therefore grow while the node sends less than its floor, unless the link is what limits it.
 pub(crate) struct ChunkSize {
     bytes: usize,
     since: Instant,
     sent: usize,
+    /// What all the node's transfers had sent by then.
+    node_sent: u64,
 }
 
 impl ChunkSize {
-    const MILLISECONDS: usize = 8;
+    /// The seconds' worth that a chunk carries: as a rule, and at most. An importer asks again after 0.1 s.
+    const USUAL: f64 = 0.008;
+    const LONGEST: f64 = 0.08;
+    /// A node that its pacer holds at the floor exceeds this share of it, so its chunks shrink again.
+    const AIM: f64 = 0.9;
     const MIN: usize = 32 << 10;
     const INTERVAL: Duration = Duration::from_millis(100);
 
-    pub const fn new(now: Instant) -> Self {
-        Self { bytes: Self::MIN, since: now, sent: 0 }
+    pub const fn new(now: Instant, pacer: &RebuildPacer) -> Self {
+        Self { bytes: Self::MIN, since: now, sent: 0, node_sent: pacer.sent }
     }
 
     pub const fn bytes(&self) -> usize {
         self.bytes
     }
 
-    pub fn note_chunk(&mut self, now: Instant, bytes: usize) {
+    /// Notes a chunk, after the pacer has booked it if the transfer is paced.
+    pub fn note_chunk(&mut self, now: Instant, bytes: usize, pacer: &RebuildPacer) {
         self.sent += bytes;
         let span = now - self.since;
         if span >= Self::INTERVAL {
-            let bytes = (self.sent * Self::MILLISECONDS / span.as_millis() as usize).max(Self::MIN);
-            *self = Self { bytes, ..Self::new(now) };
+            let rate = self.sent as f64 / span.as_secs_f64();
+            let node_rate = rate.max((pacer.sent - self.node_sent) as f64 / span.as_secs_f64());
+            let needed = self.bytes as f64 * Self::AIM * pacer.floor() / node_rate.max(1.0);
+            #[expect(clippy::cast_sign_loss, reason = "no rate is negative")]
+            let bytes = needed.clamp(rate * Self::USUAL, rate * Self::LONGEST) as usize;
+            *self = Self { bytes: bytes.max(Self::MIN), ..Self::new(now, pacer) };
         }
     }
 }
@@ -393,18 +412,36 @@ mod tests {
         assert_eq!(due, [1, 1, 2].map(Duration::from_secs));
     }
 
+    /// The size of a transfer's chunks and its MB/s after some time, if each chunk takes `pause` and its time on a `link`.
+    fn settle(link: f64, pause: Duration) -> (usize, f64) {
+        let (mut pacer, mut now) = (RebuildPacer::default(), Instant(0));
+        pacer.rate = link;
+        let (mut size, mut took) = (ChunkSize::new(now, &pacer), Duration::ZERO);
+        while now < Instant(0) + Duration::from_secs(5) {
+            let bytes = size.bytes();
+            pacer.book(now, Direction::Sent, bytes);
+            size.note_chunk(now, bytes, &pacer);
+            took = pause.max(Duration::from_secs_f64(bytes as f64 / link));
+            now = now + took;
+        }
+        (size.bytes(), size.bytes() as f64 / took.as_secs_f64() / 1e6)
+    }
+
     #[test]
     fn chunks_are_large_only_while_the_transfer_is_fast() {
-        let (mut size, mut now) = (ChunkSize::new(Instant(0)), Instant(0));
-        let mut settle_at = |rate: f64| {
-            for _ in 0..5000 {
-                now = now + Duration::from_secs_f64(size.bytes() as f64 / rate);
-                size.note_chunk(now, size.bytes());
-            }
-            size.bytes()
-        };
-        assert!((790_000..810_000).contains(&settle_at(100e6)));
-        assert_eq!(settle_at(2e6), ChunkSize::MIN);
+        let size = |link| settle(link, Duration::ZERO).0;
+        assert!((790_000..810_000).contains(&size(100e6)));
+        assert!((250_000..260_000).contains(&size(RATE_MIN)));
+        assert!(size(2e6) < 170_000);
+        assert_eq!(size(3e5), ChunkSize::MIN);
+    }
+
+    #[test]
+    fn a_transfer_whose_chunks_are_each_delayed_still_comes_near_the_floor() {
+        for pause in [10, 25, 50] {
+            let (_, rate) = settle(RATE_MIN, Duration::from_millis(pause));
+            assert!(rate > 28.0, "{rate} MB/s if a chunk takes {pause} ms");
+        }
     }
 
     #[test]

@@ -124,6 +124,11 @@ impl Coordinator {
     ) -> Result<Self, Error> {
         let mailbox = common.mailboxes.coordinator();
         helpers::serve_admin_socket(&about.config.runtime_dir(), mailbox.clone())?;
+        let shared = common.clone();
+        let ask_committed = move |volume, reply: std::sync::mpsc::Sender<_>| {
+            let ask = move |it: &mut Shard| _ = reply.send(it.engine().committed_here(volume));
+            shared.mailboxes.tell(ShardId::of(volume), ask);
+        };
         let coordinator = Self {
             common: common.clone(),
             inbox,
@@ -145,7 +150,7 @@ impl Coordinator {
             map_checks: MapChecks::default(),
             scrubs: Scrubs::default(),
             volumes: Volumes::default(),
-            usage_scans: UsageScans::new(common.store.snapshots(), about.config.runtime_dir()),
+            usage_scans: UsageScans::new(common.store.snapshots(), Box::new(ask_committed)),
             backups: Backups::start(&about.config, &about.file, common.store.snapshots())?,
             slow_disks,
             stop_order: None,
@@ -199,8 +204,9 @@ impl Coordinator {
                 let are_spare = processors.were_spare();
                 self.common.library.set_spare_processors(are_spare);
                 emberfs_host::set_callers_yield(are_spare);
-                self.common.library.set_bulk_processors(bulk_processors.first_in_use());
+                self.common.library.set_bulk_processors(bulk_processors.first_to_avoid());
                 self.continue_probes(now);
+                self.common.map_contact.tick(&self.map);
                 self.ask_for_version();
                 self.ask_for_map_checks();
                 self.ask_for_withdrawals(now);

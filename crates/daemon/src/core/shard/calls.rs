@@ -34,7 +34,8 @@ impl Shard {
         session
             .take_failed_writes(self.id)
             .for_each(|it| self.engine.handle_host(HostEvent::FailedWrite(it)));
-        let Some(mut call) = session.check_call(id, call, &EngineCallbacks(&self.engine, self.id))
+        let Some(mut call) =
+            session.check_call(id, call, &EngineCallbacks(&self.engine, self.id, &self.common))
         else {
             return self.replies.extend(session.take_replies().map(Reply::Mount));
         };
@@ -274,6 +275,7 @@ impl Shard {
         self.tend_at = self.now;
         let mut session = self.common.mount.session();
         session.note_junctions(id, &answer, |dir, name| self.engine.junction(dir, name));
+        session.note_map(id, &EngineCallbacks(&self.engine, self.id, &self.common));
         let further = session.answer(id, answer);
         self.replies.extend(session.take_replies().map(Reply::Mount));
         drop(session);
@@ -304,7 +306,8 @@ impl Shard {
         let mut session = self.common.mount.session();
         let queues_due =
             session.abandon_overdue(self.id, self.now, &mut EngineStalls(&mut self.engine));
-        let (next, again) = session.tick(self.now, &EngineCallbacks(&self.engine, self.id));
+        let (next, again) =
+            session.tick(self.now, &EngineCallbacks(&self.engine, self.id, &self.common));
         mount::report_invalidations(&mut session, &self.common.mailboxes);
         session
             .take_failed_writes(self.id)
@@ -329,7 +332,7 @@ impl Shard {
 }
 
 /// The engine's callbacks, as the page cache module needs them.
-struct EngineCallbacks<'a>(&'a Engine, ShardId);
+struct EngineCallbacks<'a>(&'a Engine, ShardId, &'a crate::core::Common);
 
 impl CallbackView for EngineCallbacks<'_> {
     fn shard(&self) -> ShardId {
@@ -352,8 +355,9 @@ impl CallbackView for EngineCallbacks<'_> {
         self.0.lease_term(volume)
     }
 
-    fn has_volume(&self, volume: VolumeId) -> bool {
-        self.0.placement(volume).is_some_and(|it| !it.is_removed())
+    fn lacks_volume(&self, volume: VolumeId, since: Instant) -> bool {
+        let is_up_to_date = || self.2.map_contact.has_answered_since(since);
+        self.0.placement(volume).map_or_else(is_up_to_date, |it| it.is_removed())
     }
 
     fn above(&self, volume: VolumeId) -> Option<FileId> {

@@ -127,6 +127,11 @@ pub fn is_renaming(tid: u32) -> bool {
     registers(tid).and_then(|it| it.0).is_some_and(|number| RENAMES.contains(&number))
 }
 
+/// Whether a thread is in `open_by_handle_at`. Gives `None` if it is not asleep yet.
+pub fn is_opening_handle(tid: u32) -> Option<bool> {
+    registers(tid).map(|it| it.0 == Some(libc::SYS_open_by_handle_at))
+}
+
 /// The system call of a thread that has sent a request, once it has fallen asleep. That takes `tries` at most.
 fn sleeping_call(tid: u32, tries: u32) -> Option<(libc::c_long, Vec<u64>)> {
     let look = |_| {

@@ -77,7 +77,7 @@ impl Session {
             if holder.is_change {
                 engine.fence(holder.caller.process, file.volume);
             }
-            let errno = EioCause::Timeout.report(file, tid);
+            let errno = self.spare_handle(id, EioCause::Timeout.report(file, tid));
             self.lookups.check_answer(unique, tid, &mut Err(errno));
             self.link_counts.note_failure(unique);
             self.directories.note_answer(unique, tid, &Err(errno));

@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use emberfs_host::now;
 use emberfs_types::{
-    Answer, Call, CallId, EioCause, Errno, FileId, Handle, Instant, Name, Reply, ShardId, VolumeId,
-    VolumeSpace,
+    Answer, Call, CallId, Cookie, EioCause, Errno, FileId, Handle, Instant, Name, Reply, ShardId,
+    VolumeId, VolumeSpace,
 };
 use zerocopy::IntoBytes;
 
 use super::{Awaits, Session, Table, Unanswered, step};
 use crate::device::PendingReply;
 use crate::encode::{ReplyKind, encode};
-use crate::page_cache::{CallbackView, Change, Next, Tracked, is_renaming};
+use crate::exports::NO_PROOF;
+use crate::page_cache::{CallbackView, Change, Next, Tracked, is_opening_handle, is_renaming};
 use crate::{abi, capabilities};
 
 /// A longer reply is sent at once, since copying it would cost more than waking its caller.
@@ -47,7 +48,10 @@ impl Session {
             return self.reply(id, Err(errno));
         }
         let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
-        let next = self.page_cache.check_call(&mut request.tracked, call, callbacks);
+        let next = match self.exports.check_open(id, request.tracked.tid, call) {
+            Next::Call(call) => self.page_cache.check_call(&mut request.tracked, call, callbacks),
+            next => next,
+        };
         self.proceed(id, next)
     }
 
@@ -60,6 +64,11 @@ impl Session {
     ) {
         self.exports
             .note_listing(id, answer, |name| junction(self.unanswered[&id].tracked.file, name));
+    }
+
+    /// Must be called before [`Self::answer`] too.
+    pub fn note_map(&mut self, id: CallId, map: &impl CallbackView) {
+        self.exports.note_map(id, map);
     }
 
     /// Answers a call. If the request needs a further call, returns that call instead. It has the
@@ -77,6 +86,9 @@ impl Session {
             return Some(call);
         }
         let Tracked { unique, tid, .. } = request.tracked;
+        if let Some(call) = self.searches.follow(unique, tid, &answer) {
+            return Some(call);
+        }
         if let Some(call) = self.lookups.confirm(unique, tid, &mut answer) {
             return Some(call);
         }
@@ -129,10 +141,40 @@ impl Session {
         None
     }
 
-    pub(super) fn reply(&mut self, id: CallId, mut answer: Answer) -> Option<Call> {
+    /// The error to give for a request, so that the kernel does not call the handle of a live file stale.
+    pub(super) fn spare_handle(&mut self, id: CallId, errno: Errno) -> Errno {
+        let Unanswered { tracked: Tracked { unique, tid, only_asks, .. }, awaits } =
+            &self.unanswered[&id];
+        // The last daemon may have seen the search begin.
+        let may_be_step = *only_asks
+            || matches!(
+                awaits,
+                Awaits::Reply(ReplyKind::OpenDirectory(_) | ReplyKind::Listing { .. }, _)
+            );
+        let is_for_handle = || {
+            self.exports.is_for_handle(id) || (may_be_step && is_opening_handle(*tid) == Some(true))
+        };
+        if self.searches.fail(*unique, *tid, errno) || (errno == Errno::EIO && is_for_handle()) {
+            NO_PROOF
+        } else {
+            errno
+        }
+    }
+
+    pub(super) fn reply(&mut self, id: CallId, answer: Answer) -> Option<Call> {
+        let mut answer = answer.map_err(|errno| self.spare_handle(id, errno));
         let junctions = self.exports.finish(id);
-        let Unanswered { tracked, awaits } = self.take(id);
+        let Unanswered { tracked, mut awaits } = self.take(id);
         let Tracked { unique, tid, .. } = tracked;
+        let has_added_name = self.searches.amend(unique, tid, &mut answer);
+        match &mut awaits {
+            // The reader may have passed that name's place.
+            Awaits::Reply(ReplyKind::Listing { after, .. }, _) if has_added_name => {
+                *after = Cookie::DOT_DOT;
+            }
+            Awaits::Reply(ReplyKind::Attributes, _) => self.exports.note_attributes(tid, &answer),
+            _ => {}
+        }
         self.lookups.check_answer(unique, tid, &mut answer);
         let mut backing = None;
         if let Awaits::Step(opening, ..) = &awaits {
@@ -166,7 +208,7 @@ impl Session {
             }
             Awaits::Space | Awaits::Sync(_) => panic!("request {id} is not a call"),
         };
-        let answer = answer.and_then(|reply| reply_kind.fit(reply));
+        let mut answer = answer.and_then(|reply| reply_kind.fit(reply));
         let now = now();
         self.inode_queues.note_reply(id, tid, now);
         self.renames.note_reply(id, now, |tid| answer.is_ok() && is_renaming(tid));
@@ -175,6 +217,17 @@ impl Session {
         }
         let node = self.directories.note_answer(unique, tid, &answer);
         let reply_kind = match (node, &answer) {
+            // A search for a path can use no substitute, and can close no loop.
+            (Some(node), Ok(Reply::Found(dir, _)))
+                if self.searches.is_step(unique, tid)
+                    && (node != dir.number()
+                        || self.directories.may_be_above(node, tracked.file.number())) =>
+            {
+                self.searches.fail(unique, tid, NO_PROOF);
+                self.directories.forget(node, 1);
+                answer = Err(NO_PROOF);
+                reply_kind
+            }
             (Some(node), Ok(Reply::Found(dir, _))) if node != dir.number() => {
                 ReplyKind::Substitute(node)
             }

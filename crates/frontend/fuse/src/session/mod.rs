@@ -31,6 +31,7 @@ use crate::link_counts::LinkCounts;
 use crate::lookups::Lookups;
 use crate::opening::Opening;
 use crate::page_cache::{PageCache, Tracked};
+use crate::path_searches::PathSearches;
 use crate::rename_queue::RenameQueue;
 use crate::write_budget::{Charge, WriteBudget};
 use crate::{Features, abi};
@@ -68,6 +69,7 @@ pub struct Session {
     directories: Directories,
     lookups: Lookups,
     exports: Exports,
+    searches: PathSearches,
     inotify: Inotify,
     link_counts: LinkCounts,
     inode_queues: InodeQueues<Holder>,
@@ -122,6 +124,7 @@ impl Session {
             directories: Directories::default(),
             lookups: Lookups::default(),
             exports: Exports::default(),
+            searches: PathSearches::default(),
             inotify: Inotify::default(),
             link_counts: LinkCounts::default(),
             inode_queues: InodeQueues::default(),

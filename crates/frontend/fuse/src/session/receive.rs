@@ -136,7 +136,8 @@ impl Session {
         if let Request::Call(_, call) = &request {
             self.note_call(&header, call);
             self.inotify.note_call(&header, call);
-            self.exports.begin(id, dots, call);
+            self.exports.begin(id, header.pid, dots, call);
+            self.searches.note_call(&header, dots, call);
         }
         if let Request::Call(_, call) = &request
             && is_new

@@ -93,6 +93,7 @@ impl Files {
             Op::Rename { name, to_dir, to_name, .. } => {
                 let moved = self.names.remove(&(id, name.clone())).ok_or(Errno::ENOENT)?;
                 self.names.insert((*to_dir, to_name.clone()), moved);
+                self.inodes[moved.0 as usize - 1].0.parent = *to_dir;
                 Reply::Done
             }
             Op::List { after, limit } => {
@@ -117,7 +118,7 @@ impl Files {
     }
 
     fn add(&mut self, dir: InodeId, name: Name, inode: Inode, contents: &[u8]) -> InodeId {
-        self.inodes.push((inode, contents.to_vec()));
+        self.inodes.push((Inode { parent: dir, ..inode }, contents.to_vec()));
         let id = InodeId(self.inodes.len() as u64);
         self.names.insert((dir, name), id);
         id

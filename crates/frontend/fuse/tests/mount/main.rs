@@ -4,6 +4,7 @@ mod caches;
 mod calls;
 mod crowds;
 mod files;
+mod handles;
 mod machine;
 mod moves;
 mod processes;

@@ -9,6 +9,7 @@ use std::process::{Child, Command};
 use emberfs_types::{Call, Errno, Name, Op, Premise, RenameMode, Reply};
 use rustix::fs::{AtFlags, CWD, FlockOperation, RenameFlags, flock, renameat_with, statat};
 
+use crate::handles;
 use crate::machine::{Machine, eventually};
 
 /// Two machines. The first has cached every directory.
@@ -132,6 +133,18 @@ fn machines_can_take_turns_to_move_a_directory() {
     rename(&here, "0/second", "2/second");
 }
 
+/// The directory that was last seen at the first rename's target has no part in that rename.
+#[test]
+fn a_moved_directory_can_be_renamed_after_another_has_taken_its_old_name() {
+    let (here, there) = machines();
+    let [zero, one, two] = ["0", "1", "2"].map(|it| File::open(here.path(it)).unwrap());
+    fs::create_dir(here.path("1/fresh")).unwrap();
+    let _folder = File::open(here.path("0/folder")).unwrap();
+    rename(&there, "0/folder", "1/folder");
+    renameat_with(&one, "fresh", &zero, "folder", RenameFlags::NOREPLACE).unwrap();
+    renameat_with(&one, "folder", &two, "folder", RenameFlags::NOREPLACE).unwrap();
+}
+
 #[test]
 fn a_directory_is_found_inside_its_former_child() {
     let (here, there) = machines();
@@ -233,6 +246,16 @@ fn known_bug_a_lock_on_a_directory_does_not_exclude_another_machine() {
     let locked =
         dirs.iter().filter(|it| flock(it, FlockOperation::NonBlockingLockExclusive).is_ok());
     assert_eq!(locked.count(), 1, "the lock has two holders");
+}
+
+#[test]
+#[should_panic(expected = "the handle is stale")]
+fn known_bug_a_handle_of_a_moved_directory_works_on_every_machine() {
+    let (here, there) = machines();
+    let _held = Held::rename(&here);
+    rename(&there, "0/folder", "1/folder");
+    let handle = handles::handle_of(&here, "1/folder");
+    handles::open(&File::open(there.path("")).unwrap(), &handle).expect("the handle is stale");
 }
 
 #[test]
@@ -371,7 +394,7 @@ fn pass_token(step: i64) {
 }
 
 /// Waits until a caller can be inspected, as it can after a round trip to a primary.
-fn await_sleep(call: &Call) {
+pub fn await_sleep(call: &Call) {
     let emberfs_types::Recipient::Kernel(tid) = call.caller.recipient else { unreachable!() };
     let state = || fs::read_to_string(format!("/proc/{tid}/syscall")).unwrap();
     eventually(|| (!state().starts_with("running")).then_some(()));

@@ -16,9 +16,7 @@ pub fn open_inode<'a>(index: &'a Index<'_>, inode: InodeId) -> Result<(Attribute
     let mut rows = index.inode(inode);
     match rows.next()? {
         Some((_, Value::Attributes(attributes))) => Ok((attributes, rows)),
-        _ => {
-            Err(Error::Refused(format!("the backup refers to inode {inode}, but does not hold it")))
-        }
+        _ => Err(Error::Absent(inode)),
     }
 }
 

@@ -285,6 +285,7 @@ pub fn first_line(restored: &Path) -> String {
     format!("{OPENING}{}{CLOSING}", restored.display())
 }
 
+/// Whether a name is that of a restore's marker.
 pub fn is_name(name: &OsStr) -> bool {
     name.to_str().is_some_and(|name| name.trim_end_matches('_') == NAME)
 }

@@ -11,6 +11,7 @@ use emberfs_types::{InodeId, Name};
 
 use super::contents::download_xattrs;
 use super::files::{Files, Link};
+use super::follow::Gaps;
 use super::half_restored;
 use super::marker::{self, Choice};
 use super::plan::attributes;
@@ -46,6 +47,7 @@ impl Listing {
     /// Fails if names are missing, unless the restore is to keep going with the others.
     pub fn expect_whole(&self, target: &Target, path: &Path) -> Result<()> {
         let outcome = self.incomplete.map_or(Ok(()), |dir| Err(Error::Unreadable(dir)));
+        target.gaps.iter().filter(|_| outcome.is_err()).for_each(Gaps::note_lost_names);
         target.or_skip(path, outcome).map(drop)
     }
 
@@ -228,12 +230,22 @@ impl<'a> Tree<'a> {
 
     /// Restores all that a listing names. Its own directory exists, and is left to the caller.
     pub fn restore(mut self, mut listing: Listing) -> Result<()> {
-        self.taken.inspect(|it| it.make_room(self.index, &mut listing));
+        self.adapt(&mut listing);
         self.alone
             .map_or(Ok(()), |(dir, volumes)| listing.set_aside_others(self.target, dir, volumes))?;
         self.waiting_files = listing.files;
         self.descend(listing.directories)?;
         self.flush()
+    }
+
+    /// Leaves a listing with the names that its directory is to have.
+    fn adapt(&self, listing: &mut Listing) {
+        self.taken.inspect(|it| it.make_room(self.index, listing));
+        if self.is_in_standby {
+            listing
+                .files
+                .retain(|it| !it.1.file_name().is_some_and(|it| self.target.is_lock_file(it)));
+        }
     }
 
     fn descend(&mut self, mut directories: Vec<Link>) -> Result<()> {
@@ -273,7 +285,7 @@ impl<'a> Tree<'a> {
             };
             let mut listings = parallel::map(group, |it| target.or_skip(&it.1, enter(it)))?;
             for (listing, _) in listings.iter_mut().flatten() {
-                self.taken.inspect(|it| it.make_room(index, listing));
+                self.adapt(listing);
             }
             if let Some((_, volumes)) = self.alone.filter(|_| target.exact.is_some()) {
                 parallel::map(group.iter().zip(&listings), |((_, path), listing)| match listing {
@@ -307,10 +319,6 @@ impl<'a> Tree<'a> {
         let (index, target) = (self.index, self.target);
         if self.omits_leftovers {
             self.waiting_files.retain(|it| !it.1.file_name().is_some_and(marker::is_restores_own));
-        }
-        if self.is_in_standby {
-            self.waiting_files
-                .retain(|it| !it.1.file_name().is_some_and(|it| target.is_lock_file(it)));
         }
         self.files.restore(mem::take(&mut self.waiting_files))?;
         for group in self.waiting_directories.drain(..) {

@@ -170,6 +170,42 @@ fn the_horizon_outlasts_the_primary_whose_seat_is_lent() {
 }
 
 #[test]
+fn the_horizon_outlasts_a_restart_of_the_primary_while_a_copy_is_absent() {
+    let mut world = running();
+    let end = status(&world, A).committed;
+    world.crash(B);
+    world.run(ms(1000));
+    world.kill_daemon(A);
+    world.start(A);
+    expect_primary(&mut world, &[A], 2 * LEASE_TERM);
+    lend(&mut world, B, D);
+    let horizon = world.node(D).horizon(V);
+    assert!((end.0 - 10..=end.0).contains(&horizon.0), "{horizon:?}, and not {end:?}");
+}
+
+#[test]
+fn an_unfinished_thin_copy_that_restarts_asks_for_no_old_bytes_before_its_invitation() {
+    let mut world = running();
+    world.crash(B);
+    world.node(D).job_time = ms(100);
+    ask_to_lend(&mut world, B, D).unwrap();
+    world.run(ms(2000));
+    world.kill_daemon(D);
+    world.choked.insert(A);
+    world.tap = Some(Vec::new());
+    world.start(D);
+    world.run(ms(400));
+    assert!(status(&world, D).incomplete);
+    let sent = world.tap.take().unwrap().into_iter().filter(|it| it.0 == D);
+    let first = sent.map(|it| format!("{:?}", it.2)).find(|it| it.contains("Fetch")).unwrap();
+    assert!(first.contains("FetchThin"), "{first}");
+    world.choked.clear();
+    world.node(D).job_time = ms(1);
+    await_seat(&mut world, B, D);
+    expect_identical_copies(&mut world);
+}
+
+#[test]
 fn the_horizon_outlasts_a_power_cut_from_which_one_copy_does_not_return() {
     for version in [Version::V4, Version::V5] {
         let mut world = running_at(version);

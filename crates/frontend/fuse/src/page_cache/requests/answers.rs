@@ -40,6 +40,7 @@ impl PageCache {
             }
             (_, answer) => answer,
         };
+        let has_failed = answer.is_err();
         let answer = match &request.purpose {
             Purpose::Write { call, .. }
                 if answer == Err(Errno::EAGAIN) && request.role == PageCacheRole::MayAppend =>
@@ -84,6 +85,8 @@ impl PageCache {
         };
         self.await_rights(request, &answer);
         match self.must_wait(request, &answer) {
+            // Only a truncation outlives a failed step, which has used up the call's time (R11).
+            Some(_) if has_failed => request.expired(),
             Some(until) => Next::Defer(answer, until),
             None if self.lacks_rights(request, &answer).is_some() => {
                 Next::Defer(answer, now() + DEFER_MIN)

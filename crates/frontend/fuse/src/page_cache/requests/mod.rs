@@ -37,8 +37,8 @@ const NEAR_POISONED_SIZE: u64 = 1 << 48;
 
 /// A caller that is not asleep yet is inspected again after a quarter of the time that it has taken so
 /// far, but at least after `INSPECT_PAUSE`. After `INSPECT_MAX` it counts as unknown.
-const INSPECT_PAUSE: Duration = Duration::from_micros(50);
-const INSPECT_MAX: Duration = Duration::from_secs(1);
+pub const INSPECT_PAUSE: Duration = Duration::from_micros(50);
+pub const INSPECT_MAX: Duration = Duration::from_secs(1);
 
 /// How long after its request a call may still wait for a slow invalidation.
 const AWAITING_SIZE: Duration = Duration::from_secs(3);

@@ -191,6 +191,23 @@ fn a_read_after_a_takeover_does_not_fail_because_the_size_is_slow_to_restore() {
     }
 }
 
+#[test]
+fn a_truncation_whose_last_step_has_timed_out_does_not_wait_for_the_lease_as_well() {
+    let (mut cache, file) = (PageCache::new(-1, crate::Features::default()), FileId::ROOT);
+    let (stream, _invalidator) = UnixStream::pair().unwrap();
+    cache.tracker.attach(Connection::new(stream, 0).unwrap(), Vec::new());
+    cache.tracker.track(file, false);
+    let found = Ok(Reply::Found(file, Inode::empty(Kind::File, 0, Timestamp::default())));
+    let mut next = |lease_ends, last_step| {
+        cache.tick(now(), &[file], &Until(lease_ends));
+        let purpose = Purpose::SizeAfterTruncate(found.clone());
+        cache.check_answer(&mut Tracked { purpose, ..Tracked::plain(1, 1, file) }, last_step)
+    };
+    assert!(matches!(next(now(), found.clone()), Next::Defer(..)));
+    assert!(matches!(next(now(), Err(Errno::EIO)), Next::Reply(Err(Errno::EIO))));
+    assert!(matches!(next(Instant::NEVER, Err(Errno::EIO)), Next::Reply(Ok(_))));
+}
+
 /// An open file that another machine has truncated, and whose invalidation has begun.
 fn being_truncated() -> (PageCache, UnixStream) {
     let ((stream, invalidator), file) = (UnixStream::pair().unwrap(), FileId::ROOT);

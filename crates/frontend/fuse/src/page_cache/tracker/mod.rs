@@ -86,9 +86,9 @@ pub trait CallbackView {
     fn is_unaffected(&self, file: FileId, lapse: Instant) -> bool;
     /// How far ahead a renewal puts that time.
     fn lease_term(&self, volume: VolumeId) -> LeaseTerm;
-    /// Whether the map has a volume, and not as removed.
-    fn has_volume(&self, _volume: VolumeId) -> bool {
-        true
+    /// Whether the map shows that a volume does not exist. Unless it has answered `since` then, it shows only removals.
+    fn lacks_volume(&self, _volume: VolumeId, _since: Instant) -> bool {
+        false
     }
     /// The directory in which a volume has its name.
     fn above(&self, _volume: VolumeId) -> Option<FileId> {

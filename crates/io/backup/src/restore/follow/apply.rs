@@ -14,6 +14,7 @@ use emberfs_types::InodeId;
 use rustix::fs::{AtFlags, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
+use super::gaps::is_damaged;
 use super::route::{Patch, Route};
 use crate::index::{Extent, Index};
 use crate::restore::contents::{download, download_xattrs, open_inode};
@@ -76,8 +77,16 @@ pub fn put_together(target: &Target, marker: &Path, route: &Route<'_>) -> Result
         each(&new, |((_, path), _)| target.make_directory(path).map(drop))?;
     }
     each(&changes.added_links, |(inode, path)| {
-        unless_there(path, unless(&[Errno::EXIST], link(target, &held(marker, *inode), path)))
+        let linked = unless(&[Errno::EXIST], link(target, &held(marker, *inode), path));
+        match &target.gaps {
+            Some(gaps) if linked == Err(Errno::NOENT) && is_damaged(index, *inode)? => {
+                gaps.note(path);
+                Ok(())
+            }
+            _ => unless_there(path, linked),
+        }
     })?;
+    target.gaps.iter().for_each(|gaps| changes.damaged.iter().for_each(|it| gaps.note(it)));
     each(&changes.patches, |it| patch(target, index, it))?;
     each(&changes.touched, |(inode, path)| {
         let (kept, _) = open_inode(index, *inode)?;
@@ -173,6 +182,7 @@ pub fn is_lasting(error: &Error) -> bool {
                     | Errno::INTR
             )
         ),
+        Error::Unreadable(_) | Error::Absent(_) => true,
         _ => error.is_unusable(),
     }
 }

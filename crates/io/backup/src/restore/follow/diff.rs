@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use emberfs_types::{InodeId, Name};
+use emberfs_types::{InodeId, Kind, Name};
 
 use crate::Result;
 use crate::index::{Attributes, Cursor, Extent, Index, Key, Part, Selection, Value};
@@ -24,6 +24,9 @@ pub struct Delta {
     /// Likewise the extents, by offset, if the file is in both backups.
     pub outdated: Vec<(u64, Extent)>,
     pub written: Vec<(u64, Extent)>,
+    /// Whether the old backup lacks some of its data, and whether the new one does.
+    pub was_damaged: bool,
+    pub is_damaged: bool,
 }
 
 #[derive(Clone)]
@@ -60,6 +63,7 @@ fn compare(mut old_rows: Cursor<'_>, mut new_rows: Cursor<'_>) -> Result<Option<
     let (mut next_old, mut next_new) = (old_rows.next()?, new_rows.next()?);
     // An inode's attributes come before its other rows.
     let mut current = (None, None);
+    let mut damaged = BTreeMap::<InodeId, [bool; 2]>::new();
     while let Some(key) = next_old.iter().chain(&next_new).map(|(key, _)| key).min().cloned() {
         let [old, new] = [&mut next_old, &mut next_new]
             .map(|row| row.take_if(|(found, _)| *found == key).map(|(_, value)| value));
@@ -73,11 +77,15 @@ fn compare(mut old_rows: Cursor<'_>, mut new_rows: Cursor<'_>) -> Result<Option<
             current = (named(old), named(new));
         }
         let (old, new) = (old.filter(|_| current.0.is_some()), new.filter(|_| current.1.is_some()));
+        for (side, _) in [old, new].iter().enumerate().filter(|it| *it.1 == Some(Value::Unreadable))
+        {
+            damaged.entry(key.inode).or_default()[side] = true;
+        }
         if is_same(old, new) {
             continue;
         }
         count += 1;
-        if count > ROWS_MAX || new == Some(Value::Unreadable) {
+        if count > ROWS_MAX {
             return Ok(None);
         }
         let delta = deltas.entry(key.inode).or_default();
@@ -89,7 +97,25 @@ fn compare(mut old_rows: Cursor<'_>, mut new_rows: Cursor<'_>) -> Result<Option<
             delta.written.extend(extent(&key, new));
         }
     }
+    for (inode, sides) in damaged {
+        if let Some(delta) = deltas.get_mut(&inode) {
+            [delta.was_damaged, delta.is_damaged] = sides;
+        }
+    }
     Ok(Some(deltas))
+}
+
+/// Whether the new backup lacks more than bytes of files, as far as the deltas show. What it lacks would look removed.
+pub fn lack_metadata(deltas: &Deltas) -> bool {
+    let mut lost = BTreeMap::<InodeId, u32>::new();
+    deltas.values().flat_map(|it| &it.lost).for_each(|it| *lost.entry(it.inode).or_default() += 1);
+    deltas.iter().any(|(inode, delta)| match (delta.old, delta.new) {
+        (_, Some(new)) => delta.is_damaged && (new.is(Kind::Directory) || inode.holds_xattrs()),
+        (Some(old), None) if !inode.holds_xattrs() => {
+            lost.get(inode) != Some(&if old.is(Kind::Directory) { 1 } else { old.links })
+        }
+        _ => false,
+    })
 }
 
 /// A backup may have uploaded the same bytes again.

@@ -9,6 +9,7 @@
 
 mod apply;
 mod diff;
+mod gaps;
 mod names;
 mod route;
 #[cfg(test)]
@@ -38,6 +39,8 @@ use crate::{Error, Progress, Repository, Result, sets};
 use route::Route;
 
 pub use super::walk::first_file;
+pub use gaps::Damage;
+pub(super) use gaps::Gaps;
 
 /// How the name of a volume's *marker* begins. It is a directory, and holds what is being added, moved or removed.
 pub const INCOMPLETE: &str = "EMBERFS-STANDBY-INCOMPLETE-";
@@ -53,14 +56,22 @@ pub struct Applied {
     pub has_own_files: bool,
     /// Whether it has such files, or has set them aside. Those then stay, and so does the volume.
     pub keeps_files: bool,
-    /// Whether it lacks directories that lie too deep for a restore. Until those have gone, every step compares.
+    /// Whether it lacks directories that lie too deep for a restore. Until those have gone, a step that moves a directory compares.
     pub lacks_deep_directories: bool,
+    /// What its backup lacks. Those files are missing, or as an earlier backup had them.
+    #[serde(default)]
+    pub damage: Option<Damage>,
 }
 
 impl Applied {
     /// The step that has begun to change the volume's files, if one has.
     pub fn unfinished(&self) -> Option<(Edition, Stage)> {
         self.step.filter(|&(_, stage)| stage != Stage::Fetching)
+    }
+
+    /// Whether a volume inside this one is still to be made.
+    pub fn lacks_volumes(&self) -> bool {
+        self.step.is_none() && self.whole.is_some_and(|it| it.inner.is_none())
     }
 }
 
@@ -100,14 +111,17 @@ pub trait Cluster {
     fn last_backup(&mut self, volume: &Path, with_inner: bool) -> Result<Option<BackupId>>;
     /// Removes one of those, with all that is in it.
     fn remove_volume(&mut self, volume: &Path) -> Result<()>;
-    /// Makes each of these empty directories a volume of the standby, unless it is one.
-    fn create_volumes(&mut self, volumes: &BTreeSet<PathBuf>) -> Result<()>;
+    /// Makes each of these empty directories a volume of the standby, unless it is one. Returns false, and makes
+    /// none, if too few nodes are up.
+    fn create_volumes(&mut self, volumes: &BTreeSet<PathBuf>) -> Result<bool>;
     /// Has the disks drop the bytes of all that has been removed, because these paths or others have been erased.
     fn note_erasures(&mut self, paths: &[PathBuf]) -> Result<()>;
     /// Gives the volume its quota and the retention of its trash.
     fn configure(&mut self, settings: VolumeSettings) -> Result<()>;
     /// Is told why a step by the difference has failed, so that every file will be compared.
     fn note_setback(&mut self, error: &Error);
+    /// Is told of a path that has been left as it was, because the backup lacks its data.
+    fn note_damage(&mut self, path: &Path);
     /// Is told of a directory that cannot be given this owner and mode, because it leads to a volume.
     fn note_fixed(&mut self, dir: &Path, wanted: Ownership) -> Result<()>;
 }
@@ -200,13 +214,6 @@ impl<'a> Follower<'a> {
         if let (None, Some(doubt)) = (&backup, doubt) {
             return Err(Error::Refused(doubt.clone()));
         }
-        if let Some(Summary { id, unreadable_bytes: 1.., .. }) = backup {
-            return Err(Error::Refused(format!(
-                "the backup {id} lacks data that was damaged on every copy. Restore or remove those \
-                 files in the cluster that takes the backups. If that is lost, promote with --at, and then restore \
-                 the volume with --keep-going and --overwrite"
-            )));
-        }
         let below = |path: &Path| Some(path.strip_prefix(self.path).ok()?.to_owned());
         let mut inner = BTreeSet::<PathBuf>::new();
         for path in plan.iter().flat_map(RestorePlan::volumes).filter_map(|it| below(&it)) {
@@ -245,14 +252,16 @@ impl<'a> Follower<'a> {
         cluster: &mut dyn Cluster,
     ) -> Result<BTreeSet<PathBuf>> {
         let mut existing = cluster.inner_volumes()?;
+        let remade = self.remade_directories(applied.whole, goal, &existing)?;
         for path in existing.clone() {
-            let is_wanted = goal.inner.contains(&path);
+            let is_remade = path.ancestors().any(|it| remade.contains(it));
+            let is_wanted = goal.inner.contains(&path) && !is_remade;
             if is_wanted && !goal.removed.contains(&path) {
                 continue;
             }
             let is_gone = match cluster.last_backup(&path, !is_wanted)? {
                 None => !is_wanted && goal.plan.is_some(),
-                // A volume that has been found around it will make it again.
+                // This step will make it again, or a volume that has been found around it will.
                 Some(last) if !is_wanted && path.ancestors().any(|it| goal.inner.contains(it)) => {
                     goal.is_dated
                         || goal.plan.iter().flat_map(|it| &it.backups).any(|it| it.id == last)
@@ -280,6 +289,47 @@ impl<'a> Follower<'a> {
         Ok(existing)
     }
 
+    /// The directories that led to one of these volumes in the old backup, and have another owner or mode in the goal's.
+    /// No such directory can change, so every volume below it has been removed in between.
+    fn remade_directories(
+        &self,
+        old: Option<Edition>,
+        goal: &Goal<'_>,
+        volumes: &BTreeSet<PathBuf>,
+    ) -> Result<BTreeSet<PathBuf>> {
+        let is_above = |dir: &&Path| *dir != Path::new("");
+        let above = volumes.iter().flat_map(|it| it.ancestors().skip(1).filter(is_above));
+        let above: BTreeSet<_> = above.collect();
+        let ids = old.and_then(|it| it.backup).zip(goal.edition.backup);
+        let Some(ids) = ids.filter(|(old, new)| old != new && !above.is_empty()) else {
+            return Ok(BTreeSet::new());
+        };
+        let volume = self.repository.volume(self.path.as_bytes());
+        let find = || -> Result<_> {
+            let (before, after) = (volume.manifest(ids.0)?, volume.manifest(ids.1)?);
+            let mut remade = BTreeSet::new();
+            if !before.summary.origin.is_like(&after.summary.origin) {
+                return Ok(remade);
+            }
+            let indexes = [before, after].map(|it| Index::for_lookups(volume.clone(), it.runs));
+            for dir in above {
+                let ownership = |index| -> Result<_> {
+                    let found = resolve(index, &names_in(dir))?.and_then(|it| it.1);
+                    Ok(found.map(|it| (it.uid, it.gid, it.mode)))
+                };
+                if ownership(&indexes[0])?.zip(ownership(&indexes[1])?).is_none_or(|(a, b)| a == b)
+                {
+                    continue;
+                }
+                for path in volumes.iter().filter(|it| it.starts_with(dir)) {
+                    remade.extend(self.had_volume(old, path)?.then(|| dir.to_owned()));
+                }
+            }
+            Ok(remade)
+        };
+        find().or_else(|error| if apply::is_lasting(&error) { Ok([].into()) } else { Err(error) })
+    }
+
     fn had_volume(&self, edition: Option<Edition>, path: &Path) -> Result<bool> {
         let Some(id) = edition.and_then(|it| it.backup) else { return Ok(false) };
         let volume = self.repository.volume(self.path.as_bytes());
@@ -287,7 +337,7 @@ impl<'a> Follower<'a> {
             resolve(&Index::for_lookups(volume, manifest.runs), &names_in(path))
         });
         match found {
-            Err(error) if error.is_unusable() => Ok(false),
+            Err(error) if apply::is_lasting(&error) => Ok(false),
             found => Ok(found?.and_then(|it| it.1).is_some_and(|it| it.is_mount_point())),
         }
     }
@@ -351,21 +401,22 @@ impl Step<'_> {
 
     /// Returns false, and changes nothing, if the two backups do not show how to get from one to the other.
     fn by_difference(&mut self, to: Edition) -> Result<bool> {
-        let Applied { whole, has_own_files, lacks_deep_directories, .. } = self.applied;
-        let Some(from) = whole.filter(|_| !has_own_files && !lacks_deep_directories) else {
-            return Ok(false);
-        };
+        let Applied { whole, has_own_files, lacks_deep_directories, damage, .. } = self.applied;
+        let differs = has_own_files || damage == Some(Damage::Metadata);
+        let Some(from) = whole.filter(|_| !differs) else { return Ok(false) };
         let (Some(old), Some(new)) = (from.backup, to.backup) else { return Ok(false) };
         if from.displaces || to.displaces || to.erasures != self.goal.edition.erasures {
             return Ok(false);
         }
-        let Some(mut route) = Route::find(&self.follower, old, new, &self.existing)? else {
-            return Ok(false);
-        };
+        let route = Route::find(&self.follower, old, new, &self.existing, lacks_deep_directories)?;
+        let Some(mut route) = route else { return Ok(false) };
         let (follower, marker) = (self.follower, self.follower.marker);
+        let gaps = || (route.new.unreadable_bytes > 0).then(|| Gaps::new(Damage::Contents));
+        let (unfetched, gaps) = (gaps(), gaps());
         if self.applied.unfinished().is_none() {
             self.enter(to, Stage::Fetching)?;
-            let target = follower.empty_marker(true)?;
+            let mut target = follower.empty_marker(true)?;
+            target.gaps = unfetched;
             // A comparison would meet the same damage, and could not stop half-way.
             apply::fetch(&target, marker, &mut route).map_err(|error| {
                 if error.is_unusable() {
@@ -384,7 +435,11 @@ impl Step<'_> {
             self.enter(to, Stage::PuttingTogether)?;
         }
         // Directories have been moved, so none of those that were open may be used again.
-        let target = follower.target(true)?;
+        let mut target = follower.target(true)?;
+        target.gaps = gaps;
+        if lacks_deep_directories {
+            target.note_doubt(Path::new(""));
+        }
         apply::put_together(&target, marker, &route)?;
         self.finish(&target, to, Some((&route.new, &route.index)), &route.erased)?;
         Ok(true)
@@ -394,8 +449,9 @@ impl Step<'_> {
         let (follower, goal, to) = (self.follower, self.goal, self.goal.edition);
         let index = goal.backup.as_ref().map(|it| follower.repository.index(it)).transpose()?;
         self.enter(to, Stage::Comparing)?;
-        let target = follower.empty_marker(!self.applied.has_own_files)?;
+        let mut target = follower.empty_marker(!self.applied.has_own_files)?;
         if let Some((backup, index)) = goal.backup.as_ref().zip(index.as_ref()) {
+            target.gaps = (backup.unreadable_bytes > 0).then(|| Gaps::new(Damage::Metadata));
             let listing = tree::list(index, &(InodeId::ROOT, PathBuf::new()))?;
             listing.expect_whole(&target, Path::new(""))?;
             listing.attributes.map_or(Ok(()), |it| target.restrict(Path::new(""), &it))?;
@@ -447,7 +503,8 @@ impl Step<'_> {
         {
             let times = above.get(top).map_or(kept, |it| it.0);
             let kept = crate::Attributes { atime: times.atime, mtime: times.mtime, ..kept };
-            above.insert(top.into(), (kept, download_xattrs(index, InodeId::ROOT, &kept)?));
+            let xattrs = target.or_skip(top, download_xattrs(index, InodeId::ROOT, &kept))?;
+            above.extend(xattrs.map(|it| (top.into(), (kept, it))));
         }
         finish_directories(target, &above)?;
         target.sync()?;
@@ -459,12 +516,12 @@ impl Step<'_> {
                 self.cluster.note_fixed(&dir, wanted)?;
             }
         }
-        let is_goal = to == goal.edition;
-        if is_goal
+        let mut has_volumes = to == goal.edition;
+        if has_volumes
             && self.applied.whole.is_none_or(|it| it.inner != to.inner || !missing.is_empty())
         {
-            self.cluster.create_volumes(&goal.inner)?;
-            self.existing.extend(missing);
+            has_volumes = self.cluster.create_volumes(&goal.inner)?;
+            self.existing.extend(missing.into_iter().filter(|_| has_volumes));
         }
         if let Some(settings) = backup.and_then(|(it, _)| it.addenda.settings) {
             self.cluster.configure(settings)?;
@@ -472,14 +529,18 @@ impl Step<'_> {
         if to.erasures > self.applied.whole.map_or(0, |it| it.erasures) {
             self.cluster.note_erasures(erased)?;
         }
-        let has_own_files = self.applied.has_own_files && backup.is_none();
+        target.gaps.iter().flat_map(Gaps::paths).for_each(|it| self.cluster.note_damage(&it));
+        let damage = target.gaps.as_ref().map(Gaps::damage);
+        // A file of its own may be in a damaged one's place, or in a directory that has lost names.
+        let has_own_files = self.applied.has_own_files && (backup.is_none() || damage.is_some());
         self.applied = Applied {
-            whole: Some(Edition { inner: to.inner.filter(|_| is_goal), ..to }),
+            whole: Some(Edition { inner: to.inner.filter(|_| has_volumes), ..to }),
             step: None,
             has_own_files,
             keeps_files: has_own_files
                 || (self.applied.keeps_files && !set_aside_in(target)?.is_empty()),
             lacks_deep_directories: !target.doubted().is_empty(),
+            damage,
         };
         self.cluster.record(&self.applied)
     }

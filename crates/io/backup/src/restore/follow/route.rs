@@ -46,6 +46,8 @@ pub struct Changes {
     pub added_links: Vec<Named>,
     pub new_files: Vec<InodeId>,
     pub patches: Vec<Patch>,
+    /// The files that have changed, but keep their old bytes and attributes, since the new backup lacks some bytes.
+    pub damaged: Vec<PathBuf>,
     /// The directories below the top whose attributes must be set.
     pub touched: Vec<Named>,
 }
@@ -62,12 +64,14 @@ pub struct Patch {
 }
 
 impl<'a> Route<'a> {
-    /// `None` if only a comparison can tell what to do. It leaves alone the tops of the `inner` volumes.
+    /// `None` if only a comparison can tell what to do. It leaves alone the tops of the `inner` volumes, and
+    /// if the volume `lacks_deep_directories` already, all that lies too deep.
     pub fn find(
         follower: &Follower<'a>,
         old: BackupId,
         new: BackupId,
         inner: &BTreeSet<PathBuf>,
+        lacks_deep_directories: bool,
     ) -> Result<Option<Self>> {
         let repository = follower.repository;
         let volume = repository.volume(follower.path.as_bytes());
@@ -77,6 +81,9 @@ impl<'a> Route<'a> {
         }
         let scans = [&old, &new].map(|it| Index::for_scans(volume.clone(), it.runs.clone()));
         let Some(mut deltas) = diff::between(&scans[0], &scans[1])? else { return Ok(None) };
+        if new.summary.unreadable_bytes > 0 && diff::lack_metadata(&deltas) {
+            return Ok(None);
+        }
         let [old_index, index] =
             [old.runs, new.runs].map(|it| Index::for_lookups(volume.clone(), it));
         let hidden = |backup, index| repository.erased_from(backup)?.entries(index, follower.path);
@@ -96,6 +103,7 @@ impl<'a> Route<'a> {
             old: BTreeMap::new(),
             added: BTreeMap::new(),
             lost: BTreeSet::new(),
+            lacks_deep_directories,
             has_deep_path: Cell::new(false),
         };
         if first(&old_index) != first(&index) || !tree.locate(&hints, &old_index)? {
@@ -154,7 +162,8 @@ struct Names<'a> {
     old: BTreeMap<InodeId, BTreeSet<Link>>,
     added: BTreeMap<InodeId, Vec<Link>>,
     lost: BTreeSet<Link>,
-    /// Whether a path has been too deep. No other is then given.
+    lacks_deep_directories: bool,
+    /// Whether a path has been too deep, although none was before. No other is then given.
     has_deep_path: Cell<bool>,
 }
 
@@ -206,16 +215,18 @@ impl Names<'_> {
         self.old.get(&inode).into_iter().flatten().filter(stays).chain(added.into_iter().flatten())
     }
 
-    /// The path of a name, if its directory has one.
+    /// The path of a name, if its directory has one that is not too deep.
     fn path_of<'n>(&'n self, mut link: &'n Link, side: Side) -> Option<PathBuf> {
         let mut names = vec![&link.1];
-        while link.0 != InodeId::ROOT && names.len() <= DEPTH_MAX {
+        while link.0 != InodeId::ROOT && names.len() <= DEPTH_MAX + 1 {
             link = self.links(link.0, side).next()?;
             names.push(&link.1);
         }
         let path: PathBuf = names.iter().rev().map(|it| OsStr::from_bytes(it.as_bytes())).collect();
-        self.has_deep_path.set(self.has_deep_path.get() || is_too_deep(&path));
-        (!self.has_deep_path.get()).then_some(path)
+        if !self.lacks_deep_directories && is_too_deep(&path) {
+            self.has_deep_path.set(true);
+        }
+        (!self.has_deep_path.get() && !path.parent().is_some_and(is_too_deep)).then_some(path)
     }
 
     fn paths(&self, inode: InodeId, side: Side) -> impl Iterator<Item = PathBuf> {
@@ -241,6 +252,11 @@ impl Names<'_> {
             for (entry, path) in delta.lost.iter().filter_map(|it| Some((it, path(it, Side::Old)?)))
             {
                 if entry.is_directory {
+                    // A move may bring deep directories within reach, and a removal may take the last.
+                    let stays = self.deltas.get(&entry.inode).is_none_or(|it| it.new.is_some());
+                    if self.lacks_deep_directories && (stays || is_too_deep(&path)) {
+                        return None;
+                    }
                     changes.lost_directories.push((entry.inode, path));
                 } else if delta.new.is_some() {
                     changes.lost_files.push(path);
@@ -253,7 +269,10 @@ impl Names<'_> {
                 if entry.is_directory {
                     let was_there = self.deltas.get(&inode).is_none_or(|it| it.old.is_some());
                     // What it holds is not in the deltas, and has been removed.
-                    if was_there && self.paths(inode, Side::Old).next().is_none() {
+                    if was_there
+                        && (self.lacks_deep_directories
+                            || self.paths(inode, Side::Old).next().is_none())
+                    {
                         return None;
                     }
                     changes.added_directories.push(((inode, path), was_there));
@@ -275,15 +294,20 @@ impl Names<'_> {
             }
             let is_there = self.paths(inode, Side::Old).next().is_some();
             let Some(old) = delta.old.filter(|_| is_there) else { continue };
+            if delta.is_damaged {
+                changes.damaged.push(path);
+                continue;
+            }
             let Attributes { links, ctime, version, .. } = new;
             if (Attributes { links, ctime, version, ..old }) == new
+                && !delta.was_damaged
                 && delta.outdated.is_empty()
                 && delta.written.is_empty()
                 && !self.deltas.contains_key(&inode.xattrs())
             {
                 continue;
             }
-            if new.is(Kind::File) {
+            if new.is(Kind::File) && !delta.was_damaged {
                 let (outdated, written) = (delta.outdated.clone(), delta.written.clone());
                 let (file, had_xattrs) = ((inode, path), old.has_xattrs);
                 changes.patches.push(Patch {
@@ -309,12 +333,14 @@ impl Names<'_> {
         }
         // Replacing a file changes its directory's time.
         for (dir, _) in replaced.iter().flat_map(|&inode| self.links(inode, Side::New)) {
-            changes.touched.extend(self.paths(*dir, Side::New).map(|path| (*dir, path)));
+            let paths = self.links(*dir, Side::New).filter_map(|it| self.path_of(it, Side::New));
+            changes.touched.extend(paths.map(|path| (*dir, path)));
         }
         let depth = |path: &Path| path.iter().count();
         changes.lost_directories.sort_by_key(|(_, path)| Reverse(depth(path)));
         changes.added_directories.sort_by_key(|((_, path), _)| depth(path));
-        changes.added_directories.retain(|((_, path), _)| !inner.contains(path));
+        changes.added_directories.retain(|((_, it), _)| !inner.contains(it) && !is_too_deep(it));
+        changes.touched.retain(|(_, path)| !is_too_deep(path));
         (!self.has_deep_path.get()).then_some(changes)
     }
 }

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
+use emberfs_store::{Gap, MemoryMedium};
 use emberfs_types::{Change, Edit, Entry, Inode, MetaKey, Name, VolumeId};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -177,6 +179,16 @@ impl Source {
         Some(path)
     }
 
+    /// Backs up a copy of the disk that `harm` has damaged.
+    fn back_up_damaged(&mut self, harm: impl FnOnce(&MemoryMedium)) -> Summary {
+        let hurt = self.site.disk.fork();
+        harm(&hurt);
+        let sound = std::mem::replace(&mut self.site.disk, hurt);
+        let backup = self.site.back_up_with(|it| it.skips_damage = &|_| true).unwrap();
+        self.site.disk = sound;
+        backup
+    }
+
     fn describe(&self) -> Described {
         let paths = self.paths(InodeId::ROOT, Path::new("")).into_iter();
         let shown = paths.filter(|(path, id)| {
@@ -221,6 +233,7 @@ struct Recorder {
     applied: Applied,
     comparisons: usize,
     erasures: usize,
+    damaged: BTreeSet<PathBuf>,
     /// The volumes inside, each with the last backup that it has been given.
     inner: BTreeMap<PathBuf, BackupId>,
 }
@@ -246,8 +259,8 @@ impl Cluster for Recorder {
         Ok(())
     }
 
-    fn create_volumes(&mut self, _: &BTreeSet<PathBuf>) -> Result<()> {
-        Ok(())
+    fn create_volumes(&mut self, _: &BTreeSet<PathBuf>) -> Result<bool> {
+        Ok(true)
     }
 
     fn note_erasures(&mut self, _: &[PathBuf]) -> Result<()> {
@@ -261,6 +274,10 @@ impl Cluster for Recorder {
 
     fn note_setback(&mut self, error: &Error) {
         assert!(matches!(error, Error::Missing(_)), "{error}");
+    }
+
+    fn note_damage(&mut self, path: &Path) {
+        self.damaged.insert(path.into());
     }
 
     fn note_fixed(&mut self, _: &Path, _: Ownership) -> Result<()> {
@@ -390,6 +407,75 @@ fn follow_through_damage() {
     assert_same(&kept(&standby), &source.describe(), 0);
 }
 
+/// SR1. A file that a backup cannot give keeps its old bytes under its new names, and all else follows by the difference.
+/// Returns how often a file has done so.
+fn follow_lost_blocks(seed: u64) -> usize {
+    let (mut source, mut standby) = (Source::new(seed), Standby::new());
+    let (mut held, mut kept) = (BTreeMap::<InodeId, Vec<u8>>::new(), 0);
+    for round in 0..10 {
+        (0..if round == 0 { 200 } else { 40 }).for_each(|_| source.change_at_random());
+        let mut hurt = source.site.disk.files(VolumeId::ROOT);
+        hurt.retain(|_| round % 4 != 3 && source.rng.random_bool(0.6));
+        let harm = |disk: &MemoryMedium| {
+            for &file in &hurt {
+                disk.damage_file(VolumeId::ROOT, file);
+            }
+        };
+        let backup = source.back_up_damaged(harm);
+        let mut limit = if round == 0 { i64::MAX } else { source.rng.random_range(0..30) };
+        while standby.catch_up(&source, limit).is_err() {
+            assert!(limit < 10_000, "seed {seed}: {:?}", standby.catch_up(&source, i64::MAX));
+            limit += 10;
+        }
+        let damage = (backup.unreadable_bytes > 0).then_some(Damage::Contents);
+        assert_eq!(standby.cluster.applied.damage, damage, "seed {seed}");
+
+        let index = source.site.repository.index(&backup).unwrap();
+        let (mut found, mut expected) = (standby.describe(), source.describe());
+        let mut now_held = BTreeMap::new();
+        for (path, inode) in source.paths(InodeId::ROOT, Path::new("")) {
+            let contents = found.get(&path).map(|it| it.2.clone());
+            if gaps::is_damaged(&index, inode).unwrap() && expected.remove(&path).is_some() {
+                assert_eq!(contents.as_ref(), held.get(&inode), "seed {seed}: {path:?}");
+                kept += usize::from(found.remove(&path).is_some());
+            }
+            now_held.extend(contents.map(|it| (inode, it)));
+        }
+        held = now_held;
+        assert_same(&found, &expected, seed);
+    }
+    assert!(kept == 0 || !standby.cluster.damaged.is_empty(), "seed {seed}");
+    assert_eq!(standby.cluster.comparisons, 1, "seed {seed}");
+    kept
+}
+
+/// What a backup lacks because rows were lost does not count as removed, and is made good after a repair.
+fn follow_lost_rows(seed: u64) {
+    let (mut source, mut standby) = (Source::new(seed), Standby::new());
+    (0..100).for_each(|_| source.change_at_random());
+    for _ in 0..6 {
+        (0..20).for_each(|_| source.change_at_random());
+        source.site.back_up();
+        standby.catch_up(&source, i64::MAX).unwrap();
+        let before = standby.describe();
+        assert_same(&before, &source.describe(), seed);
+        assert_eq!(standby.cluster.applied.damage, None);
+
+        let keys = source.site.disk.keys().into_iter().filter(|key| key[0] == b'v');
+        let keys: Vec<_> = keys.collect();
+        let around = keys.windows(6).choose(&mut source.rng).unwrap();
+        let gap = Gap { after: Some(around[0].clone()), before: Some(around[5].clone()) };
+        let backup = source.back_up_damaged(|disk| disk.lose_rows(&gap).unwrap());
+        standby.catch_up(&source, i64::MAX).unwrap();
+        assert_eq!(standby.cluster.applied.whole.unwrap().backup, Some(backup.id));
+        let after = standby.describe();
+        let is_kept = |(path, it): (&PathBuf, &(_, _, Vec<u8>, _))| {
+            after.get(path).is_some_and(|now| now.2 == it.2)
+        };
+        assert!(before.iter().all(is_kept), "seed {seed}");
+    }
+}
+
 /// The directory of a file that grows does not change, so its name comes from the hints.
 fn follow_appends() {
     let (mut source, mut standby) = (Source::new(0), Standby::new());
@@ -415,6 +501,44 @@ fn follow_appends() {
     assert_eq!(fs::read(standby.dir.path().join("top/5")).unwrap(), b"mmm");
 }
 
+/// SR4. Directories that are too deep cost a comparison only when they come, move or go.
+fn follow_beside_deep_directories() {
+    let (mut source, mut standby) = (Source::new(0), Standby::new());
+    let make = |source: &mut Source, at, kind| {
+        source.last += 1;
+        let (id, new) = (InodeId(source.last), Inode::empty(kind, 0o750, source.site.now));
+        source.files.insert(id, (Inode { links: 0, ..new }, vec![]));
+        source.link(at, id);
+        id
+    };
+    // Their names are so long that the last two are too deep.
+    let (long, mut way) = (&*"n".repeat(255).leak(), vec![InodeId::ROOT]);
+    for at in 0..258 {
+        way.push(make(&mut source, (way[at], long), Kind::Directory));
+    }
+    let mut follow = |source: &Source, depth: usize| {
+        source.site.back_up();
+        standby.catch_up(source, i64::MAX).unwrap();
+        let open =
+            |dir: OwnedFd, name| rustix::fs::openat(dir, name, OFlags::RDONLY, Mode::empty());
+        let top = fs::File::open(standby.dir.path().join("top")).unwrap().into();
+        let mail = vec![long; depth].into_iter().chain(["a"]).try_fold(top, open);
+        let mail = mail.map(|it| std::io::read_to_string(fs::File::from(it)).unwrap()).ok();
+        (mail, standby.cluster.comparisons, standby.cluster.applied.lacks_deep_directories)
+    };
+    assert_eq!(follow(&source, 0), (None, 1, true));
+    for (depth, is_reached) in [(0, true), (256, true), (257, false), (258, false)] {
+        let file = make(&mut source, (way[depth], "a"), Kind::File);
+        source.write(file, 0, b"mail");
+        make(&mut source, (way[depth], "b"), Kind::Directory);
+        assert_eq!(follow(&source, depth), (is_reached.then(|| "mail".into()), 1, true));
+    }
+    let (moved, between) = (source.unlink((way[3], long)), source.unlink((way[0], long)));
+    source.link((way[0], long), moved);
+    source.link((way[0], "c"), between);
+    assert_eq!(follow(&source, 255), (Some("mail".into()), 2, false));
+}
+
 /// A volume that the repository lacks has been removed only if a backup from after its own says so.
 fn follow_without_a_volume() {
     let (source, mut standby) = (Source::new(0), Standby::new());
@@ -433,20 +557,9 @@ fn follow_without_a_volume() {
 fn a_volume_is_a_whole_backup_or_says_that_it_is_not() {
     follow_appends();
     follow_without_a_volume();
+    follow_beside_deep_directories();
     follow_through_damage();
     (0..8).for_each(follow_history);
-}
-
-/// SR1.
-#[test]
-#[should_panic(expected = "lacks data that was damaged on every copy")]
-fn known_bug_a_standby_applies_the_rest_of_a_backup_that_lacks_a_block() {
-    let mut site = Site::new();
-    site.deliver("inbox", InodeId(5), b"mail");
-    let id = site.back_up().id;
-    site.edit_last_manifest(|it| it.summary.unreadable_bytes = 1);
-    let (repository, none) = (&site.repository, Path::new(""));
-    let follower =
-        Follower { repository, path: "/", into: none, marker: none, cache: none, lock_files: &[] };
-    assert_eq!(follower.goal(None).unwrap().edition.backup, Some(id));
+    assert!((28..31).map(follow_lost_blocks).sum::<usize>() > 0);
+    (0..4).for_each(follow_lost_rows);
 }

@@ -1,0 +1,23 @@
+# TH11. Sound nodes were fenced when a thin copy won the election
+
+The fleet showed it, after a site and then a server were lost. No synced write was lost.
+
+## Cause
+
+A thin copy with the longest log wins, ships its records and hands over. Its epoch then stands between the dead primary's and the next. That had two effects.
+
+- Only the very next primary may replay leased writes, since a later one cannot know whether calls have passed them. So they were refused, which ended their node's session and its locks.
+- The successor took the thin copy's node for the failed primary, and ended that node's session at once.
+
+## Fix
+
+A release already says whether its primary ever served. If it did not, no call has passed anything, so the successor skips that epoch, and takes nobody for failed. No message changed.
+We did not go by the thin seat, since a copy that learns its membership from the map may not know of it.
+
+## What remains
+
+The successor does not know who led before the thin copy, so the dead node's locks pass on a lease term later. If the thin copy dies before its release, or two such epochs follow each other, leased writes are still refused and their writers fenced.
+
+## Test
+
+Cases TH11a and TH11b, with the writer on a node that has no copy, and on the thin copy's. Both failed before.
