@@ -26,11 +26,13 @@ impl Version {
     pub const V3: Self = Self(3);
     /// The version of release 0.5.
     pub const V4: Self = Self(4);
-    /// The version of the next release. What it adds may be sent or stored only once the cluster is at it.
+    /// The version of release 0.6.
     pub const V5: Self = Self(5);
+    /// The version of the next release. What it adds may be sent or stored only once the cluster is at it.
+    pub const V6: Self = Self(6);
     /// The newest version that this build knows. `make next` builds a stand-in for the next release,
     /// which knows one more.
-    pub const NEWEST: Self = Self(Self::V5.0 + cfg!(feature = "next-version") as u8);
+    pub const NEWEST: Self = Self(Self::V6.0 + cfg!(feature = "next-version") as u8);
     /// The cluster versions at which this build can run.
     pub const SUPPORTED: RangeInclusive<Self> = Self::OLDEST_RUNNABLE..=Self::NEWEST;
     /// The versions whose encodings this build reads.
