@@ -98,8 +98,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             node_state.free_slots.clone(),
             node_state.callers.clone(),
             &offered,
+            now,
         )?;
-        writers.set_time(now);
         writers.note_start(started, table_id);
         let mut routes: BTreeMap<_, _> =
             writers.volumes().map(|volume| (volume, Route::new(volume, now, 1))).collect();

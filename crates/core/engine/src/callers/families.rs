@@ -80,6 +80,8 @@ pub(crate) struct Head {
     /// It opened the lock's open file. So it is older than the lock, even if they date from the same tick.
     pub is_opener: bool,
     /// When it last closed or unlocked the file, unless the lock was [certainly held](super::sessions::Sessions::proven) then.
+    /// Since version 6 it follows the head's entry.
+    #[serde(skip)]
     pub left_in_doubt: Option<Instant>,
     /// As `searched`, under an earlier daemon. Those members have their fences, and must not get second ones.
     #[serde(skip)]
@@ -454,12 +456,15 @@ impl Callers {
         if stored.until < Instant::NEVER {
             table.note_leaving(id, process, stored.is_done, stored.until);
         }
-        let head = table.families.get_mut(id).head_mut(process).expect("it was just added");
+        let family = table.families.get_mut(id);
+        let is_taker = family.taker == Some(process);
+        let head = family.head_mut(process).expect("it was just added");
         *head = Head {
             until: head.until,
             is_done: head.is_done,
             spared: searched,
             left: head.left,
+            left_in_doubt: stored.left_in_doubt.filter(|_| !is_taker),
             ..stored
         };
     }

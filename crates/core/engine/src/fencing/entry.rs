@@ -61,6 +61,7 @@ pub(super) enum RecoveryEntry {
     /// Who took a lost lock that nobody shares, or made a lost lock file in this directory. Since version 5.
     LostOwnLock(FileId, Locker),
     /// A [head](super::heads) of the lock that was taken at this time. Since version 5.
+    /// Since version 6 it is followed by [when it left in doubt](Head::left_in_doubt).
     Head(VolumeId, Instant, Head),
 }
 

@@ -89,7 +89,12 @@ impl<L: RecoveryTable> Writers<L> {
         let has_room = stored.is_some() || count() < HEADS_MAX;
         let user = taken.user.unwrap_or_default();
         if let Some(slot) = has_room.then(|| self.reserve_for_lock(user)).flatten() {
-            self.put(&slot, &RecoveryEntry::Head(volume, taken.at, head));
+            let entry = RecoveryEntry::Head(volume, taken.at, head);
+            if self.version >= Version::V6 {
+                self.put_with(&slot, &entry, head.left_in_doubt);
+            } else {
+                self.put(&slot, &entry);
+            }
             self.track_head(taken.at, head, slot);
         } else if !std::mem::replace(&mut self.heads.has_overflowed, true) {
             tracing::warn!(
@@ -105,8 +110,17 @@ impl<L: RecoveryTable> Writers<L> {
         self.free(stored.into_values().map(|it| it.1));
     }
 
+    /// Takes an earlier daemon's entry. Without a `suffix`, nothing shows that the lock was still held when the head left.
+    pub(super) fn recover_head(&mut self, taken: Instant, head: Head, suffix: &[u8], slot: Slot) {
+        let (mut head, stored) = (head, postcard::from_bytes(suffix).ok());
+        // The engine is told the version only later, and recovery can rewrite the entry.
+        self.version = if stored.is_some() { self.version.max(Version::V6) } else { self.version };
+        head.left_in_doubt = stored.unwrap_or(Some(head.until).filter(|&it| it < Instant::NEVER));
+        self.track_head(taken, head, slot);
+    }
+
     /// Notes a head's entry, and clears any other. If an earlier daemon left two, it had not answered the later close.
-    pub(super) fn track_head(&mut self, taken: Instant, head: Head, slot: Slot) {
+    fn track_head(&mut self, taken: Instant, head: Head, slot: Slot) {
         let twin = self.heads.by_lock.entry(taken).or_default().insert(head.process, (head, slot));
         self.free(twin.map(|it| it.1));
     }

@@ -200,7 +200,11 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     pub fn made_lock_file(&mut self, slot: Slot, call: &Call, name: &Name, file: FileId) {
-        let locker = Locker { handle: None, ..Locker::of(call, self.taken_now(call)) };
+        // A maker that renames a new version over its lock file has had the lock all along.
+        let earlier = self.locks.files.get(&(call.file, name.clone(), call.caller.process));
+        let taken = earlier.map(|it| it.0.taken);
+        let taken = taken.unwrap_or_else(|| self.taken_now(call));
+        let locker = Locker { handle: None, ..Locker::of(call, taken) };
         self.put_lock(&slot, &RecoveryEntry::Lock(file.volume, locker), locker);
         self.track_lock_file((slot, locker.taken), call, name, file);
     }
@@ -214,12 +218,14 @@ impl<L: RecoveryTable> Writers<L> {
         file: FileId,
     ) {
         let locker = Locker { handle: None, is_own: true, ..Locker::of(call, taken) };
-        let held = (self.begin_family(call.file, locker, None), Some(file), self.now, slot);
+        let key = (call.file, name.clone(), call.caller.process);
+        let earlier = self.locks.files.get(&key).map(|it| it.0.family);
+        let held = (self.begin_family(call.file, locker, earlier), Some(file), self.now, slot);
         for (_, overridden, ..) in self.locks.files.values_mut() {
             overridden.take_if(|it| *it == file);
         }
-        let older = self.locks.files.insert((call.file, name.clone(), call.caller.process), held);
-        self.release(older.map(|it| (it.0, it.3)));
+        let older = self.locks.files.insert(key, held);
+        self.free(older.map(|it| it.3));
     }
 
     /// Whether a process made the lock file of this name.

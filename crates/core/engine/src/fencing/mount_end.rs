@@ -75,11 +75,6 @@ pub fn end_mount(
             | RecoveryEntry::KnowsLosses(..)
             | RecoveryEntry::Fence(Scope::Handle(..), _)
             | RecoveryEntry::Fence(_, Fence { is_reported: true, .. }) => table.clear(slot),
-            RecoveryEntry::Lock(_, locker)
-            | RecoveryEntry::OwnLock(_, locker)
-            | RecoveryEntry::RangeLock(_, locker, _) => {
-                is_needed = is_needed || locker.process.is_some_and(&mut is_alive);
-            }
             RecoveryEntry::Provisional(open, ..) => {
                 is_needed = is_needed || open.process.is_some_and(&mut is_alive);
             }
@@ -87,12 +82,15 @@ pub fn end_mount(
                 is_needed = is_needed || is_alive(process);
             }
             // Anybody's `fsync` or `syncfs` must fail for a lost change, even after its writer's exit.
-            // A lost lock's family outlasts its heads too.
+            // A lock's family outlasts its heads too.
             RecoveryEntry::Appended(..)
             | RecoveryEntry::Created(..)
             | RecoveryEntry::Fence(..)
             | RecoveryEntry::Evicted(..)
             | RecoveryEntry::Summary(..)
+            | RecoveryEntry::Lock(..)
+            | RecoveryEntry::OwnLock(..)
+            | RecoveryEntry::RangeLock(..)
             | RecoveryEntry::LostOwnLock(..)
             | RecoveryEntry::Head(..)
             | RecoveryEntry::Leased(_)

@@ -58,7 +58,8 @@ impl<L: RecoveryTable> Writers<L> {
         free: FreeSlots,
         callers: Callers,
     ) -> Result<Self, Undecodable> {
-        Self::recover_keeping(recovery_table, shard, free, callers, &[]).map(|(this, _)| this)
+        Self::recover_keeping(recovery_table, shard, free, callers, &[], Instant::default())
+            .map(|(this, _)| this)
     }
 
     /// Reads what the previous incarnation left about a shard's volumes. Whoever relied on one of its
@@ -70,9 +71,10 @@ impl<L: RecoveryTable> Writers<L> {
         free: FreeSlots,
         callers: Callers,
         offered: &[KeptSession],
+        now: Instant,
     ) -> Result<(Self, Vec<Resumable>), Undecodable> {
         let slots = recovery_table.slots();
-        let mut this = Self::new(recovery_table, free, callers);
+        let mut this = Self { now, ..Self::new(recovery_table, free, callers) };
         let (mut writes, mut locks, mut fences) = (Vec::new(), Vec::new(), Vec::new());
         let (mut lost_locks, mut owed, mut seen) = (Vec::new(), Vec::new(), Vec::new());
         let mut summaries = Vec::new();
@@ -112,7 +114,7 @@ impl<L: RecoveryTable> Writers<L> {
                     locks.push((volume, Locker { is_own: true, ..completed(locker, None) }, slot));
                 }
                 RecoveryEntry::Left(_, handle) => this.recover_left(handle, slot),
-                RecoveryEntry::Head(_, taken, head) => this.track_head(taken, head, slot),
+                RecoveryEntry::Head(_, taken, head) => this.recover_head(taken, head, suffix, slot),
                 RecoveryEntry::LostLock(_, locker) => {
                     lost_locks.push((None, completed(locker, None), slot));
                 }
@@ -178,7 +180,7 @@ impl<L: RecoveryTable> Writers<L> {
         let (thread, rest) = postcard::take_from_bytes(suffix).unwrap_or_default();
         let taken = postcard::from_bytes(rest).ok();
         // The engine is told the version only later, and a lock that is lost now needs an entry.
-        self.version = if taken.is_some() { Version::V5 } else { self.version };
+        self.version = if taken.is_some() { self.version.max(Version::V5) } else { self.version };
         let opened = Taken { at: Instant(locker.handle.unwrap_or_default().0), user: None };
         Locker { thread, taken: taken.unwrap_or(opened), is_own: locker.handle.is_none(), ..locker }
     }

@@ -93,7 +93,8 @@ impl Holdings {
 
     pub fn made_lock_file(&mut self, call: &Call, name: &Name, file: InodeId, since: ChangeNumber) {
         let taker = call.caller.process;
-        let tenure = Tenure { since, taker, opener: Some(taker) };
+        let earlier = self.lock_file(call.file.inode, name).filter(|it| it.taker == taker);
+        let tenure = earlier.unwrap_or(Tenure { since, taker, opener: Some(taker) });
         self.lock_files.insert((call.file.inode, name.clone()), (file, tenure));
     }
 

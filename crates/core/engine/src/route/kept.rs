@@ -175,6 +175,7 @@ fn a_kept_lock_keeps_its_entry_in_the_recovery_table() {
             free,
             Callers::new(std::sync::Arc::new(crate::Unrelated)),
             offered,
+            Instant::default(),
         )
         .unwrap()
     };

@@ -12,7 +12,7 @@ fn process(node: NodeId, pid: u32) -> Open {
     Open { node, pid, file: FileId::ROOT, handle: Handle(pid.into()) }
 }
 
-fn rename(from: &str, to_dir: FileId, to: &str) -> Op {
+pub fn rename(from: &str, to_dir: FileId, to: &str) -> Op {
     let mode = RenameMode::Replace;
     Op::Rename { name: name(from), to_dir: to_dir.inode, to_name: name(to), mode }
 }

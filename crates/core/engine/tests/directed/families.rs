@@ -6,6 +6,7 @@ use emberfs_types::{
     Errno, FileId, Lock, LockMode, LockOwner, Name, Op, PageCacheRole, Reply, Version,
 };
 
+use crate::deliveries::rename;
 use crate::exits::run_both;
 use crate::rig::{A, B, D, Open, Rig, create, write};
 
@@ -478,6 +479,22 @@ fn a_sharer_that_closes_once_the_lock_may_have_passed_on_is_fenced_once() {
     }
 }
 
+/// `TL3s`. Version 5 does not store whether the lock was in doubt at a close.
+#[test]
+fn at_version_5_a_crash_fences_a_sharer_that_closed_in_a_cut() {
+    let rig = &mut Rig::new();
+    rig.set_version(Version::V5);
+    let shell = rig.create(D);
+    share_flock(rig, shell);
+    rig.searches = false;
+    rig.isolate(&[D]);
+    rig.run(8 * SECOND);
+    begin_close(rig, shell);
+    rig.heal();
+    lose_locks(rig, Fault::Crash);
+    assert_eq!([is_fenced(rig, shell), is_fenced(rig, shell)], [true, false]);
+}
+
 /// `TL3s`.
 #[test]
 fn an_elder_sharer_that_closes_a_lost_locks_file_before_any_search_is_fenced() {
@@ -752,6 +769,41 @@ fn each_of_a_holders_two_locks_keeps_its_own_family_through_a_reload() {
             );
         }
     }
+}
+
+/// `CT5`.
+#[test]
+fn a_lock_file_keeps_its_family_when_its_maker_renames_a_new_version_over_it() {
+    for fault in [Fault::Cut, Fault::Crash, Fault::LaterCrash] {
+        let rig = &mut Rig::new();
+        let holder = rig.create(D);
+        take(rig, holder, Kind::LockFile);
+        let worker = rig.fork(holder);
+        rig.run(SECOND / 10);
+        let top = Open { file: FileId::ROOT, handle: rig.new_handle(), ..holder };
+        rig.call(top, create("new")).unwrap();
+        rig.call(top, rename("new", FileId::ROOT, "dovecot-uidlist.lock")).unwrap();
+        lose_locks(rig, fault);
+        assert!(is_fenced(rig, worker), "{fault:?}");
+    }
+}
+
+/// `CT9`.
+#[test]
+fn a_flock_whose_file_was_closed_in_a_cut_keeps_its_family_under_the_next_daemon() {
+    let rig = &mut Rig::new();
+    let holder = rig.create(D);
+    take(rig, holder, Kind::Flock);
+    let worker = rig.fork(holder);
+    rig.isolate(&[D]);
+    rig.run(8 * SECOND);
+    begin_close(rig, holder);
+    rig.begin(Open { pid: 0, ..holder }, Op::Release);
+    rig.exit(holder);
+    rig.run(6 * SECOND);
+    rig.heal();
+    lose_locks(rig, Fault::Crash);
+    assert!(is_fenced(rig, worker));
 }
 
 /// `TL3m`.
