@@ -32,6 +32,8 @@ pub struct Notes {
     /// After a promotion that took the repository over: the scheduled backups may follow another cluster's up to this date.
     pub succeeds_backups_until: Option<DateTime<Utc>>,
     /// If a follower has made the volume: the root volume's `id` at that time. Its promotion covers this volume too.
+    /// Since version 6.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub made_under: Option<u64>,
 }
 
@@ -66,6 +68,12 @@ impl Notes {
     /// Reads the notes. A volume that has never followed has none.
     pub fn decode(text: &str) -> serde_json::Result<Self> {
         if text.is_empty() { Ok(Self::default()) } else { serde_json::from_str(text) }
+    }
+
+    /// The notes without what version 6 has added, which release 0.6 would drop whenever it changed them.
+    #[must_use]
+    pub fn at_version_5(&self) -> Self {
+        Self { made_under: None, ..self.clone() }
     }
 
     /// The backup that the volume last equalled.
@@ -108,4 +116,13 @@ fn golden() {
         .json::<Notes>("notes")
         .json::<PrivateNotes>("private-notes")
         .check();
+}
+
+#[test]
+fn the_notes_of_version_5_are_stored_as_release_0_6_has_them() {
+    let frozen = emberfs_golden::directory(emberfs_types::Version::V5).join("standby.txt");
+    let frozen = std::fs::read_to_string(frozen).unwrap();
+    let text = frozen.lines().find_map(|it| it.strip_prefix("notes\t")).unwrap();
+    let notes = Notes { made_under: Some(1), ..Notes::decode(text).unwrap() };
+    assert_eq!(serde_json::to_string(&notes.at_version_5()).unwrap(), text);
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use emberfs_admin::standby::{Notes, PrivateNotes};
 use emberfs_types::{
-    AdminOp, Epoch, Errno, FileId, Placement, Reply, Standby, StandbyOp, VolumeId,
+    AdminOp, Epoch, Errno, FileId, Placement, Reply, Standby, StandbyOp, Version, VolumeId,
 };
 
 use crate::cluster::Cluster;
@@ -98,11 +98,19 @@ impl Entry {
 
     fn store(&self, cluster: &Cluster, volume: VolumeId) -> Result<()> {
         let Self { is_on, epoch, swaps, .. } = *self;
+        let mut notes = self.notes.at_version_5();
+        if notes != self.notes && version(cluster)? >= Version::V6 {
+            notes.clone_from(&self.notes);
+        }
         let (notes, private_notes) =
-            (serde_json::to_string(&self.notes)?, serde_json::to_string(&self.private)?);
+            (serde_json::to_string(&notes)?, serde_json::to_string(&self.private)?);
         let new = Standby { is_on, epoch, swaps, notes, private_notes };
         ask(cluster, volume, StandbyOp::Swap(new.into())).map(drop)
     }
+}
+
+pub fn version(cluster: &Cluster) -> Result<Version> {
+    Ok(crate::status::ask(&cluster.config.mount)?.protocol.in_use)
 }
 
 pub fn ask(cluster: &Cluster, volume: VolumeId, op: StandbyOp) -> Result<Reply> {

@@ -13,7 +13,8 @@ use emberfs_admin::standby::{Notes, Order};
 use emberfs_backup::follow::{self, Applied, Follower};
 use emberfs_backup::{BackupId, Error, Repository, VolumeSettings};
 use emberfs_types::{
-    AdminOp, Epoch, FileId, Ownership, Placement, StandbyOp, TrashOp, VolumeId, erasure_tag,
+    AdminOp, Epoch, FileId, Ownership, Placement, StandbyOp, TrashOp, Version, VolumeId,
+    erasure_tag,
 };
 use rustix::process::{Signal, set_parent_process_death_signal};
 
@@ -101,13 +102,14 @@ impl Session<'_> {
         };
         let into = &cluster.path(&path);
         wait_for("the volume to be started", || fs::read_dir(into).ok()?.next().transpose().ok())?;
-        let follower = Follower {
+        let mut follower = Follower {
             repository: &repository,
             path: &path,
             into,
             marker: &self.notes.marker(),
             cache: &cluster.config.standby_cache(volume),
             lock_files: &Vec::from_iter(cluster.config.protections().lock_files),
+            version: entry::version(cluster)?,
         };
         let (mut seen, mut look_at, mut plan_at) = (None, Instant::now(), Instant::now());
         loop {
@@ -128,6 +130,9 @@ impl Session<'_> {
             let news = Some(follower.news()?);
             let cost = began.elapsed();
             if notes.order.is_some() || news != seen || began >= plan_at {
+                if follower.version < Version::V6 {
+                    follower.version = entry::version(cluster)?;
+                }
                 self.round(&follower, notes.order)?;
                 (seen, plan_at) = (news.filter(|_| notes.order.is_none()), began + PLAN_EVERY);
             }

@@ -21,7 +21,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use chrono::{DateTime, Utc};
-use emberfs_types::{InodeId, Kind, Ownership};
+use emberfs_types::{InodeId, Kind, Ownership, Version};
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
@@ -58,8 +58,8 @@ pub struct Applied {
     pub keeps_files: bool,
     /// Whether it lacks directories that lie too deep for a restore. Until those have gone, a step that moves a directory compares.
     pub lacks_deep_directories: bool,
-    /// What its backup lacks. Those files are missing, or as an earlier backup had them.
-    #[serde(default)]
+    /// What its backup lacks. Those files are missing, or as an earlier backup had them. Since version 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub damage: Option<Damage>,
 }
 
@@ -141,6 +141,8 @@ pub struct Follower<'a> {
     pub cache: &'a Path,
     /// The node's `lock_files`. A lock would end with the follower, so none is made.
     pub lock_files: &'a [String],
+    /// The cluster's version. Release 0.6 would take a volume that lacks damaged files for whole, and never fetch them.
+    pub version: Version,
 }
 
 /// What the volume is to hold.
@@ -190,6 +192,14 @@ impl<'a> Follower<'a> {
             return Err(Error::Refused(format!(
                 "the repository no longer has the backup {last}, or a later one. Unless the volume is being \
                  removed, take a backup, or promote with --as-is"
+            )));
+        }
+        if self.version < Version::V6
+            && let Some(backup) = goal.backup.as_ref().filter(|it| it.unreadable_bytes > 0)
+        {
+            return Err(Error::Refused(format!(
+                "the backup {} lacks data that was damaged on every copy. To apply the rest, run `emberfs finalize`",
+                backup.id
             )));
         }
         let existing = self.remove_volumes(&goal, &mut applied, cluster)?;

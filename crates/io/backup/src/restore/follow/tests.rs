@@ -288,20 +288,28 @@ impl Cluster for Recorder {
 struct Standby {
     dir: tempfile::TempDir,
     cluster: Recorder,
+    version: Version,
 }
 
 impl Standby {
     fn new() -> Self {
         let dir = tempfile::tempdir().unwrap();
         fs::create_dir(dir.path().join("top")).unwrap();
-        Self { dir, cluster: Recorder::default() }
+        Self { dir, cluster: Recorder::default(), version: Version::V6 }
     }
 
     fn catch_up(&mut self, source: &Source, changes: i64) -> Result<()> {
         let [into, cache] = &["top", "cache"].map(|it| self.dir.path().join(it));
         let (repository, lock_files) = (&source.site.repository, &["*.lock".into()]);
-        let follower =
-            Follower { repository, path: "/", into, marker: "marker".as_ref(), cache, lock_files };
+        let follower = Follower {
+            repository,
+            path: "/",
+            into,
+            marker: "marker".as_ref(),
+            cache,
+            lock_files,
+            version: self.version,
+        };
         CHANGES_LEFT.store(changes, Relaxed);
         follower.catch_up(self.cluster.applied.clone(), None, &mut self.cluster)
     }
@@ -449,6 +457,24 @@ fn follow_lost_blocks(seed: u64) -> usize {
     kept
 }
 
+/// A follower of release 0.6 may come next, and would not know that files are missing.
+fn follow_lost_blocks_at_version_5() {
+    let (mut source, mut standby) = (Source::new(0), Standby::new());
+    standby.version = Version::V5;
+    (0..100).for_each(|_| source.change_at_random());
+    source.site.back_up();
+    standby.catch_up(&source, i64::MAX).unwrap();
+    let before = (standby.describe(), standby.cluster.applied.clone());
+    (0..100).for_each(|_| source.change_at_random());
+    let hurt = source.site.disk.files(VolumeId::ROOT);
+    source.back_up_damaged(|disk| {
+        hurt.iter().for_each(|&it| _ = disk.damage_file(VolumeId::ROOT, it))
+    });
+    let error = standby.catch_up(&source, i64::MAX).unwrap_err();
+    assert!(error.to_string().contains("emberfs finalize"), "{error}");
+    assert!(before == (standby.describe(), standby.cluster.applied));
+}
+
 /// What a backup lacks because rows were lost does not count as removed, and is made good after a repair.
 fn follow_lost_rows(seed: u64) {
     let (mut source, mut standby) = (Source::new(seed), Standby::new());
@@ -561,5 +587,6 @@ fn a_volume_is_a_whole_backup_or_says_that_it_is_not() {
     follow_through_damage();
     (0..8).for_each(follow_history);
     assert!((28..31).map(follow_lost_blocks).sum::<usize>() > 0);
+    follow_lost_blocks_at_version_5();
     (0..4).for_each(follow_lost_rows);
 }
