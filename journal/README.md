@@ -791,6 +791,9 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [A new primary put off a backup that was due for a minute](bugs/new-primary-delays-its-backup.md)
 - [SR1. One lost block stopped its volume's standby](bugs/sr1-damage-stops-a-standby.md)
 - [SR2 to SR5. A standby's volumes, and its deep directories](bugs/sr2-standby-and-its-volumes.md)
+- [PC1. One bad table made a standby destroy its good copy](bugs/pc1-standby-destroys-its-good-copy.md)
+- [SY1. The way back destroyed the mail that only the old cluster had](bugs/sy1-way-back-destroys-mail.md)
+- [SY6, SY7 and SY9. Removed volumes stopped a standby and its promotion](bugs/sy6-volumes-that-stop-a-promotion.md)
 - [`backup run --quick` read the whole index](bugs/backup-run-scans-the-index.md)
 - [AH3. A volume forgot its accepted loss](bugs/ah3-loss-is-forgotten.md)
 - [AH2. A node still made a copy beneath a missing disk](bugs/ah2-copy-beneath-unrecorded-disk.md)

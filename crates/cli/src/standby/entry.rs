@@ -86,6 +86,10 @@ impl Entry {
             return Some(
                 "A volume inside it is still to be made, which needs three nodes up.".into(),
             );
+        } else if self.is_on && self.notes.applied.whole.is_some_and(|it| it.displaces) {
+            let displaced = "A volume inside it is in the way of some files, or a node that is down has yet to hear of \
+                             one's removal. Until then every file is compared.";
+            return Some(displaced.into());
         }
         let deep = "Directories that lie over 2,048 names or 64 KiB deep are left out.";
         let fixed = |dir| format!("{dir} lacks its owner or mode, since it leads to a volume.");

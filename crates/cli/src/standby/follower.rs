@@ -2,7 +2,7 @@
 //!
 //! It ends after any failure, since it may have been fenced. The next one goes on from what the volume's entry says.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -13,13 +13,13 @@ use emberfs_admin::standby::{Notes, Order};
 use emberfs_backup::follow::{self, Applied, Follower};
 use emberfs_backup::{BackupId, Error, Repository, VolumeSettings};
 use emberfs_types::{
-    AdminOp, Epoch, FileId, Ownership, Placement, StandbyOp, TrashOp, Version, VolumeId,
-    erasure_tag,
+    AdminOp, Epoch, FileId, JunctionStage, Ownership, Placement, StandbyOp, TrashOp, Version,
+    VolumeId, erasure_tag,
 };
 use rustix::process::{Signal, set_parent_process_death_signal};
 
 use super::entry::{self, Entry};
-use crate::cluster::{Cluster, wait_for};
+use crate::cluster::{Cluster, wait_for, with_retries};
 use crate::show::safe;
 use crate::{undelete, volume};
 
@@ -104,6 +104,7 @@ impl Session<'_> {
         wait_for("the volume to be started", || fs::read_dir(into).ok()?.next().transpose().ok())?;
         let mut follower = Follower {
             repository: &repository,
+            cluster: &cluster.config.name_in_backups(),
             path: &path,
             into,
             marker: &self.notes.marker(),
@@ -277,13 +278,30 @@ impl follow::Cluster for Session<'_> {
         Ok(inner)
     }
 
-    fn last_backup(&mut self, volume: &Path, with_inner: bool) -> Result<Option<BackupId>, Error> {
-        let mut volumes = self.volumes_below(volume).map_err(refused)?;
-        volumes.drain(..if with_inner { 0 } else { volumes.len().saturating_sub(1) });
-        let backups = entry::for_each(&volumes, |it| {
-            Ok(Entry::wait(self.cluster, it.volume)?.notes.backup())
+    fn last_backups(&mut self, volume: &Path) -> Result<BTreeMap<PathBuf, BackupId>, Error> {
+        let backups = entry::for_each(&self.volumes_below(volume).map_err(refused)?, |it| {
+            Ok(Entry::wait(self.cluster, it.volume)?
+                .notes
+                .backup()
+                .map(|id| (it.path.clone().into(), id)))
         });
-        Ok(backups.map_err(refused)?.into_iter().flatten().max())
+        Ok(backups.map_err(refused)?.into_iter().flatten().collect())
+    }
+
+    fn unreleased_volumes(&mut self) -> Result<BTreeSet<PathBuf>, Error> {
+        let (Placement { volume: own, path: top, .. }, mut paths) =
+            (&self.placement, BTreeSet::new());
+        for inner in with_retries(|| self.cluster.map.list()).map_err(refused)? {
+            if inner.is_removed()
+                && inner.junction.is_some_and(|it| it.0.volume == *own)
+                && let Some(junction) =
+                    self.cluster.junction(*own, inner.volume).map_err(refused)?
+                && junction.stage >= JunctionStage::Removing
+            {
+                paths.extend(Path::new(&inner.path).strip_prefix(top).map(PathBuf::from));
+            }
+        }
+        Ok(paths)
     }
 
     fn remove_volume(&mut self, volume: &Path) -> Result<(), Error> {

@@ -82,6 +82,8 @@ pub enum Error {
     Unwritable(String),
     #[error("{}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
+    #[error("{0} has been erased since that backup")]
+    Erased(String),
     /// The request cannot be carried out as it stands. The text says why.
     #[error("{0}")]
     Refused(String),

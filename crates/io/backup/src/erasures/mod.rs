@@ -256,8 +256,7 @@ impl Repository {
             backups.extend((!is_gone).then_some(backup));
         }
         if omits && backups.is_empty() {
-            let path = path.escape_ascii();
-            return Err(Error::Refused(format!("{path} has been erased since that backup")));
+            return Err(Error::Erased(path.escape_ascii().to_string()));
         }
         Ok(omits)
     }

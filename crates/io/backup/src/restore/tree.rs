@@ -153,6 +153,14 @@ impl Taken<'_> {
     }
 }
 
+/// What one walk of a standby's volume does. No name goes until every file has come, since any download may fail.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pass {
+    Adding,
+    Removing,
+    Both,
+}
+
 pub struct Tree<'a> {
     index: &'a Index<'a>,
     target: &'a Target,
@@ -164,6 +172,7 @@ pub struct Tree<'a> {
     whole_path: Option<(PathBuf, &'a Choice)>,
     omits_leftovers: bool,
     is_in_standby: bool,
+    pass: Pass,
     /// The listing's directory and the volumes' tops, if an exact restore is to leave nothing else there.
     alone: Option<(&'a Path, &'a BTreeSet<PathBuf>)>,
     waiting_files: Vec<Link>,
@@ -191,6 +200,7 @@ impl<'a> Tree<'a> {
             whole_path: None,
             omits_leftovers: false,
             is_in_standby: false,
+            pass: Pass::Both,
             alone: None,
             waiting_files,
             waiting_directories,
@@ -223,8 +233,8 @@ impl<'a> Tree<'a> {
 
     /// Leaves out lock files, and does not enter the volumes of [`Self::alone_in`]. It also leaves out the directories
     /// that are too deep, which any user can make, and notes a doubt in the target.
-    pub const fn in_standby(mut self) -> Self {
-        self.is_in_standby = true;
+    pub const fn in_standby(mut self, pass: Pass) -> Self {
+        (self.is_in_standby, self.pass) = (true, pass);
         self
     }
 
@@ -232,6 +242,7 @@ impl<'a> Tree<'a> {
     pub fn restore(mut self, mut listing: Listing) -> Result<()> {
         self.adapt(&mut listing);
         self.alone
+            .filter(|_| self.pass != Pass::Adding)
             .map_or(Ok(()), |(dir, volumes)| listing.set_aside_others(self.target, dir, volumes))?;
         self.waiting_files = listing.files;
         self.descend(listing.directories)?;
@@ -287,7 +298,9 @@ impl<'a> Tree<'a> {
             for (listing, _) in listings.iter_mut().flatten() {
                 self.adapt(listing);
             }
-            if let Some((_, volumes)) = self.alone.filter(|_| target.exact.is_some()) {
+            if let Some((_, volumes)) =
+                self.alone.filter(|_| target.exact.is_some() && self.pass != Pass::Adding)
+            {
                 parallel::map(group.iter().zip(&listings), |((_, path), listing)| match listing {
                     Some((listing, false)) if !volumes.contains(path) => {
                         listing.set_aside_others(target, path, volumes)
@@ -319,6 +332,9 @@ impl<'a> Tree<'a> {
         let (index, target) = (self.index, self.target);
         if self.omits_leftovers {
             self.waiting_files.retain(|it| !it.1.file_name().is_some_and(marker::is_restores_own));
+        }
+        if self.pass == Pass::Removing {
+            self.waiting_files.clear();
         }
         self.files.restore(mem::take(&mut self.waiting_files))?;
         for group in self.waiting_directories.drain(..) {

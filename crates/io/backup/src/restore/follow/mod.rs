@@ -4,6 +4,9 @@
 //! its [`Stage`] before its first change, and that it is over only once all is durable. So the volume is a whole
 //! backup, or its [`Applied`] says that it is not. While its files change, a directory at its top says so too.
 //!
+//! No step removes a name before it has the bytes that are to take its place, since the repository may be damaged, and
+//! may die with its region.
+//!
 //! Nobody else changes the volume meanwhile. The volumes directly inside it are made and removed here, and filled by
 //! their own followers.
 
@@ -14,14 +17,15 @@ mod names;
 mod route;
 #[cfg(test)]
 mod tests;
+mod volumes;
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use chrono::{DateTime, Utc};
-use emberfs_types::{InodeId, Kind, Ownership, Version};
+use emberfs_types::{InodeId, Ownership, Version};
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +34,7 @@ use super::exact::Exact;
 use super::plan::{attributes, resolve, top};
 use super::target::Target;
 use super::temporary::Temporaries;
-use super::tree::{self, Taken, Tree};
+use super::tree::{self, Pass, Taken, Tree};
 use super::{RestoreOptions, RestorePlan, finish_directories, join};
 use crate::crypto::{self, Hash};
 use crate::index::Index;
@@ -52,7 +56,7 @@ pub struct Applied {
     pub whole: Option<Edition>,
     /// The step that has begun since.
     pub step: Option<(Edition, Stage)>,
-    /// Whether it may have files that are in no backup. The next step sets those aside.
+    /// Whether it may have files that the followed cluster has never had. Each step then sets aside what it replaces.
     pub has_own_files: bool,
     /// Whether it has such files, or has set them aside. Those then stay, and so does the volume.
     pub keeps_files: bool,
@@ -84,8 +88,9 @@ pub struct Edition {
     erasures: usize,
     /// Of the paths of the volumes directly inside it, once those exist.
     inner: Option<Hash>,
-    /// Whether the backup has files in the place of one of those, which then have other names here.
-    displaces: bool,
+    /// Whether the backup has files in the place of one of those, which then have other names here, or lacks the
+    /// way to a removed one, which is still here.
+    pub displaces: bool,
 }
 
 /// How far a step has come. Each stage can be repeated from its start.
@@ -107,8 +112,10 @@ pub trait Cluster {
     fn record(&mut self, applied: &Applied) -> Result<()>;
     /// The volumes directly inside this one.
     fn inner_volumes(&mut self) -> Result<BTreeSet<PathBuf>>;
-    /// The last backup that one of those has been given, or `with_inner` any that is inside it.
-    fn last_backup(&mut self, volume: &Path, with_inner: bool) -> Result<Option<BackupId>>;
+    /// The last backups that one of those and the volumes inside it have been given, by their whole paths.
+    fn last_backups(&mut self, volume: &Path) -> Result<BTreeMap<PathBuf, BackupId>>;
+    /// Those that have been removed, but whose way cannot change until every node has heard of that.
+    fn unreleased_volumes(&mut self) -> Result<BTreeSet<PathBuf>>;
     /// Removes one of those, with all that is in it.
     fn remove_volume(&mut self, volume: &Path) -> Result<()>;
     /// Makes each of these empty directories a volume of the standby, unless it is one. Returns false, and makes
@@ -131,6 +138,8 @@ pub trait Cluster {
 pub struct Follower<'a> {
     /// Where the backups are.
     pub repository: &'a Repository,
+    /// The standby's own name in backups.
+    pub cluster: &'a str,
     /// The volume's top directory in the file system.
     pub path: &'a str,
     /// The same on this machine.
@@ -155,6 +164,8 @@ struct Goal<'a> {
     is_inner_complete: bool,
     /// Whether the operator has named a time, and so may want to go back.
     is_dated: bool,
+    /// Whether it has no backup because its whole path has been erased.
+    is_erased: bool,
     /// The volumes whose backups no longer count.
     removed: BTreeSet<PathBuf>,
     edition: Edition,
@@ -181,13 +192,14 @@ impl<'a> Follower<'a> {
         at: Option<DateTime<Utc>>,
         cluster: &mut dyn Cluster,
     ) -> Result<()> {
-        let goal = self.goal(at)?;
+        let mut goal = self.goal(at)?;
         if applied.step.is_none() && applied.whole == Some(goal.edition) && at.is_none() {
             return Ok(());
         }
         // The standby may have the only copy of what the repository has lost.
         if let Some(last) = applied.whole.and_then(|it| it.backup)
             && goal.edition.backup.is_none_or(|it| it < last && at.is_none())
+            && !goal.is_erased
         {
             return Err(Error::Refused(format!(
                 "the repository no longer has the backup {last}, or a later one. Unless the volume is being \
@@ -203,7 +215,9 @@ impl<'a> Follower<'a> {
             )));
         }
         let existing = self.remove_volumes(&goal, &mut applied, cluster)?;
-        let mut step = Step { follower: *self, goal: &goal, existing, applied, cluster };
+        let lingering = self.lingering(&goal, cluster)?;
+        goal.edition.displaces |= !lingering.is_empty();
+        let mut step = Step { follower: *self, goal: &goal, existing, lingering, applied, cluster };
         if let Some((begun, Stage::TakingApart | Stage::PuttingTogether)) = step.applied.step {
             step.or_compare_next(|step| step.by_difference(begun))?;
         }
@@ -216,13 +230,22 @@ impl<'a> Follower<'a> {
 
     fn goal(&self, at: Option<DateTime<Utc>>) -> Result<Goal<'a>> {
         // They are counted first, so that none is taken for applied too early.
-        let erasures = self.repository.volume(self.path.as_bytes()).erasure_count()?;
+        let volume = self.repository.volume(self.path.as_bytes());
+        let erasures = volume.erasure_count()?;
         let plan = self.repository.plan_standby(self.path, at)?;
         let backups = plan.iter().flat_map(|it| &it.backups);
         let backup = backups.into_iter().find(|it| it.origin.path == self.path).cloned();
         let doubt = plan.as_ref().and_then(|it| it.doubts.first());
         if let (None, Some(doubt)) = (&backup, doubt) {
             return Err(Error::Refused(doubt.clone()));
+        }
+        let mut is_erased = false;
+        if backup.is_none()
+            && erasures > 0
+            && let Some(newest) = volume.backups()?.pop()
+        {
+            let erased = self.repository.erased_from(&volume.manifest(newest)?.summary)?;
+            is_erased = erased.covers(self.path.as_bytes());
         }
         let below = |path: &Path| Some(path.strip_prefix(self.path).ok()?.to_owned());
         let mut inner = BTreeSet::<PathBuf>::new();
@@ -237,7 +260,7 @@ impl<'a> Follower<'a> {
         if let Some(backup) = backup.as_ref().filter(|_| !inner.is_empty()) {
             let index = self.repository.index(backup)?;
             for path in &inner {
-                displaces |= !has_room_for_volume(&index, path)?;
+                displaces |= !volumes::has_room_for_volume(&index, path)?;
             }
         }
         let paths = inner.iter().map(|it| it.as_os_str().as_bytes()).collect::<Vec<_>>().join(&0);
@@ -247,6 +270,7 @@ impl<'a> Follower<'a> {
                 && backup.as_ref().is_some_and(|it| it.addenda.set.is_some()),
             edition: Edition { backup: id, erasures, inner: hash, displaces },
             is_dated: at.is_some(),
+            is_erased,
             plan,
             backup,
             inner,
@@ -254,111 +278,22 @@ impl<'a> Follower<'a> {
         })
     }
 
-    /// Returns the volumes that are left directly inside this one.
-    fn remove_volumes(
-        &self,
-        goal: &Goal<'_>,
-        applied: &mut Applied,
-        cluster: &mut dyn Cluster,
-    ) -> Result<BTreeSet<PathBuf>> {
-        let mut existing = cluster.inner_volumes()?;
-        let remade = self.remade_directories(applied.whole, goal, &existing)?;
-        for path in existing.clone() {
-            let is_remade = path.ancestors().any(|it| remade.contains(it));
-            let is_wanted = goal.inner.contains(&path) && !is_remade;
-            if is_wanted && !goal.removed.contains(&path) {
-                continue;
-            }
-            let is_gone = match cluster.last_backup(&path, !is_wanted)? {
-                None => !is_wanted && goal.plan.is_some(),
-                // This step will make it again, or a volume that has been found around it will.
-                Some(last) if !is_wanted && path.ancestors().any(|it| goal.inner.contains(it)) => {
-                    goal.is_dated
-                        || goal.plan.iter().flat_map(|it| &it.backups).any(|it| it.id == last)
-                        || goal.edition.backup > Some(last)
-                }
-                // Only a later backup shows a removal. An earlier one shows that the repository has gone back.
-                Some(last) => {
-                    (goal.is_inner_complete || goal.removed.contains(&path))
-                        && (goal.is_dated || goal.edition.backup > Some(last))
-                }
-            };
-            if !is_gone {
-                continue;
-            }
-            // The way to it stays behind, and only a backup that had the volume knows that way.
-            let stage = match applied.unfinished() {
-                None if self.had_volume(applied.whole, &path)? => Stage::Fetching,
-                _ => Stage::Comparing,
-            };
-            applied.step = Some((goal.edition, stage));
-            cluster.record(applied)?;
-            cluster.remove_volume(&path)?;
-            existing.remove(&path);
-        }
-        Ok(existing)
-    }
-
-    /// The directories that led to one of these volumes in the old backup, and have another owner or mode in the goal's.
-    /// No such directory can change, so every volume below it has been removed in between.
-    fn remade_directories(
-        &self,
-        old: Option<Edition>,
-        goal: &Goal<'_>,
-        volumes: &BTreeSet<PathBuf>,
-    ) -> Result<BTreeSet<PathBuf>> {
-        let is_above = |dir: &&Path| *dir != Path::new("");
-        let above = volumes.iter().flat_map(|it| it.ancestors().skip(1).filter(is_above));
-        let above: BTreeSet<_> = above.collect();
-        let ids = old.and_then(|it| it.backup).zip(goal.edition.backup);
-        let Some(ids) = ids.filter(|(old, new)| old != new && !above.is_empty()) else {
-            return Ok(BTreeSet::new());
-        };
+    /// Opens a backup's index, once every row of it has been read.
+    fn read_whole_index(&self, backup: &Summary) -> Result<Index<'a>> {
         let volume = self.repository.volume(self.path.as_bytes());
-        let find = || -> Result<_> {
-            let (before, after) = (volume.manifest(ids.0)?, volume.manifest(ids.1)?);
-            let mut remade = BTreeSet::new();
-            if !before.summary.origin.is_like(&after.summary.origin) {
-                return Ok(remade);
-            }
-            let indexes = [before, after].map(|it| Index::for_lookups(volume.clone(), it.runs));
-            for dir in above {
-                let ownership = |index| -> Result<_> {
-                    let found = resolve(index, &names_in(dir))?.and_then(|it| it.1);
-                    Ok(found.map(|it| (it.uid, it.gid, it.mode)))
-                };
-                if ownership(&indexes[0])?.zip(ownership(&indexes[1])?).is_none_or(|(a, b)| a == b)
-                {
-                    continue;
-                }
-                for path in volumes.iter().filter(|it| it.starts_with(dir)) {
-                    remade.extend(self.had_volume(old, path)?.then(|| dir.to_owned()));
-                }
-            }
-            Ok(remade)
-        };
-        find().or_else(|error| if apply::is_lasting(&error) { Ok([].into()) } else { Err(error) })
+        let whole = Index::for_scans(volume.clone(), volume.manifest(backup.id)?.runs);
+        let mut rows = whole.scan(whole.runs().len());
+        while rows.next()?.is_some() {}
+        self.repository.index(backup)
     }
 
-    fn had_volume(&self, edition: Option<Edition>, path: &Path) -> Result<bool> {
-        let Some(id) = edition.and_then(|it| it.backup) else { return Ok(false) };
-        let volume = self.repository.volume(self.path.as_bytes());
-        let found = volume.manifest(id).and_then(|manifest| {
-            resolve(&Index::for_lookups(volume, manifest.runs), &names_in(path))
-        });
-        match found {
-            Err(error) if apply::is_lasting(&error) => Ok(false),
-            found => Ok(found?.and_then(|it| it.1).is_some_and(|it| it.is_mount_point())),
-        }
-    }
-
-    /// As [`Self::target`], once the volume has a marker with nothing in it.
-    fn empty_marker(&self, discards: bool) -> Result<Target> {
-        let target = self.target(discards)?;
+    /// As [`Self::target`], once the volume has a marker with nothing in it. Only downloads may be in it.
+    fn empty_marker(&self) -> Result<Target> {
+        let target = self.target(true)?;
         for name in target.names_in(self.marker).map_err(target.error(self.marker))? {
             apply::remove_tree(&target, &self.marker.join(name))?;
         }
-        self.target(discards)
+        self.target(true)
     }
 
     /// The volume, with its marker. Whatever is in the way goes there, or else is kept for the operator.
@@ -373,7 +308,9 @@ impl<'a> Follower<'a> {
         };
         let mut target = Target::new(self.into, dir, Temporaries::of("standby"), options)?;
         if discards {
-            target.exact = Some(Exact::of_standby(self.marker.display().to_string()).into());
+            // What an earlier attempt has put there stays until the step is over.
+            let own = format!("{}/replaced-{:016x}", self.marker.display(), rand::random::<u64>());
+            target.exact = Some(Exact::of_standby(own).into());
         }
         target.resume();
         target.make_top(self.marker)?;
@@ -387,6 +324,8 @@ struct Step<'a> {
     goal: &'a Goal<'a>,
     /// The volumes directly inside this one. Their tops are their own followers' business.
     existing: BTreeSet<PathBuf>,
+    /// The directories that the backup lacks, and that can only be emptied so far.
+    lingering: BTreeSet<PathBuf>,
     applied: Applied,
     cluster: &'a mut dyn Cluster,
 }
@@ -415,7 +354,11 @@ impl Step<'_> {
         let differs = has_own_files || damage == Some(Damage::Metadata);
         let Some(from) = whole.filter(|_| !differs) else { return Ok(false) };
         let (Some(old), Some(new)) = (from.backup, to.backup) else { return Ok(false) };
-        if from.displaces || to.displaces || to.erasures != self.goal.edition.erasures {
+        if from.displaces
+            || to.displaces
+            || !self.lingering.is_empty()
+            || to.erasures != self.goal.edition.erasures
+        {
             return Ok(false);
         }
         let route = Route::find(&self.follower, old, new, &self.existing, lacks_deep_directories)?;
@@ -425,16 +368,10 @@ impl Step<'_> {
         let (unfetched, gaps) = (gaps(), gaps());
         if self.applied.unfinished().is_none() {
             self.enter(to, Stage::Fetching)?;
-            let mut target = follower.empty_marker(true)?;
+            let mut target = follower.empty_marker()?;
             target.gaps = unfetched;
             // A comparison would meet the same damage, and could not stop half-way.
-            apply::fetch(&target, marker, &mut route).map_err(|error| {
-                if error.is_unusable() {
-                    Error::Refused(format!("the backup {new} cannot be applied: {error}"))
-                } else {
-                    error
-                }
-            })?;
+            apply::fetch(&target, marker, &mut route).map_err(inapplicable(new))?;
             target.sync()?;
             self.enter(to, Stage::TakingApart)?;
         }
@@ -457,28 +394,43 @@ impl Step<'_> {
 
     fn by_comparison(&mut self) -> Result<()> {
         let (follower, goal, to) = (self.follower, self.goal, self.goal.edition);
-        let index = goal.backup.as_ref().map(|it| follower.repository.index(it)).transpose()?;
+        let open = |it: &Summary| follower.read_whole_index(it).map_err(inapplicable(it.id));
+        let index = goal.backup.as_ref().map(open).transpose()?;
         self.enter(to, Stage::Comparing)?;
-        let mut target = follower.empty_marker(!self.applied.has_own_files)?;
-        if let Some((backup, index)) = goal.backup.as_ref().zip(index.as_ref()) {
-            target.gaps = (backup.unreadable_bytes > 0).then(|| Gaps::new(Damage::Metadata));
-            let listing = tree::list(index, &(InodeId::ROOT, PathBuf::new()))?;
-            listing.expect_whole(&target, Path::new(""))?;
-            listing.attributes.map_or(Ok(()), |it| target.restrict(Path::new(""), &it))?;
-            let mut spared = self.existing.clone();
-            spared.insert(follower.marker.into());
-            if self.applied.keeps_files {
-                let saved = listing.directories.iter().map(|it| it.1.clone()).collect();
-                spared.extend(&set_aside_in(&target)? - &saved);
+        let (top, backup) = (Path::new(""), goal.backup.as_ref().zip(index.as_ref()));
+        let mut target = follower.target(!self.applied.has_own_files)?;
+        target.gaps =
+            backup.filter(|it| it.0.unreadable_bytes > 0).map(|_| Gaps::new(Damage::Metadata));
+        // A directory is kept if it leads to a volume, and no backup has a name like the marker's.
+        let mut tops =
+            &self.existing | &self.lingering.iter().map(|it| it.join(follower.marker)).collect();
+        let mut spared = tops.clone();
+        spared.insert(follower.marker.into());
+        tops.extend(goal.inner.iter().cloned());
+        let aside = if self.applied.keeps_files { set_aside_in(&target)? } else { BTreeSet::new() };
+        if let Some((backup, index)) = backup {
+            let list = || tree::list(index, &(InodeId::ROOT, PathBuf::new()));
+            let listing = list()?;
+            listing.expect_whole(&target, top)?;
+            listing.attributes.map_or(Ok(()), |it| target.restrict(top, &it))?;
+            spared.extend(&aside - &listing.directories.into_iter().map(|it| it.1).collect());
+            let is_empty = target.names_in(top).map_err(target.error(top))?.len() == 1;
+            for &pass in if is_empty { &[Pass::Both][..] } else { &[Pass::Adding, Pass::Removing] }
+            {
+                Tree::new(index, &target, &Progress::default(), &|_| Ok(()))
+                    .beside(Taken {
+                        tops: &tops,
+                        backup: backup.id,
+                        displaced: &RefCell::default(),
+                    })
+                    .alone_in(top, &spared)
+                    .in_standby(pass)
+                    .restore(list()?)?;
             }
-            let (tops, displaced) = (&goal.inner | &self.existing, RefCell::default());
-            Tree::new(index, &target, &Progress::default(), &|_| Ok(()))
-                .beside(Taken { tops: &tops, backup: backup.id, displaced: &displaced })
-                .alone_in(Path::new(""), &spared)
-                .in_standby()
-                .restore(listing)?;
+        } else if !self.applied.has_own_files {
+            target.set_aside_others(top, &BTreeSet::new(), &(&(&spared | &aside) | &tops))?;
         }
-        self.finish(&target, to, goal.backup.as_ref().zip(index.as_ref()), &[])
+        self.finish(&target, to, backup, &[])
     }
 
     /// Does all that comes after the files, and records that the volume is whole.
@@ -542,7 +494,9 @@ impl Step<'_> {
         target.gaps.iter().flat_map(Gaps::paths).for_each(|it| self.cluster.note_damage(&it));
         let damage = target.gaps.as_ref().map(Gaps::damage);
         // A file of its own may be in a damaged one's place, or in a directory that has lost names.
-        let has_own_files = self.applied.has_own_files && (backup.is_none() || damage.is_some());
+        // And the followed cluster may have been promoted without this one's last backup.
+        let is_foreign = backup.is_some_and(|it| it.0.origin.cluster != self.follower.cluster);
+        let has_own_files = self.applied.has_own_files && (!is_foreign || damage.is_some());
         self.applied = Applied {
             whole: Some(Edition { inner: to.inner.filter(|_| has_volumes), ..to }),
             step: None,
@@ -562,7 +516,8 @@ impl Repository {
         self.key.pseudonym(b"/id")
     }
 
-    /// As [`Self::plan_restore`], unless no volume at or below the path has had a backup by that time.
+    /// As [`Self::plan_restore`], unless no volume at or below the path has had a backup by that time, or all
+    /// of those have been erased.
     pub fn plan_standby(
         &self,
         path: &str,
@@ -574,7 +529,10 @@ impl Repository {
         {
             return Ok(None);
         }
-        self.plan_restore(path, at).map(Some)
+        match self.plan_restore(path, at) {
+            Err(Error::Erased(_)) => Ok(None),
+            plan => plan.map(Some),
+        }
     }
 }
 
@@ -602,6 +560,16 @@ impl RestorePlan<'_> {
     }
 }
 
+/// Turns damage in a backup into a refusal, from which no comparison follows.
+fn inapplicable(backup: BackupId) -> impl FnOnce(Error) -> Error {
+    move |error| {
+        if !error.is_unusable() {
+            return error;
+        }
+        Error::Refused(format!("the backup {backup} cannot be applied: {error}"))
+    }
+}
+
 /// The directories at a volume's top that have what has been set aside.
 fn set_aside_in(target: &Target) -> Result<BTreeSet<PathBuf>> {
     let names = target.names_in(Path::new("")).map_err(target.error(Path::new("")))?.into_iter();
@@ -613,15 +581,4 @@ fn set_aside_in(target: &Target) -> Result<BTreeSet<PathBuf>> {
 
 fn names_in(path: &Path) -> Vec<emberfs_types::Name> {
     super::plan::names(path.as_os_str().as_bytes()).unwrap_or_default()
-}
-
-/// Whether a backup has only directories on the way to a path, and nothing inside it.
-fn has_room_for_volume(index: &Index<'_>, path: &Path) -> Result<bool> {
-    let names = names_in(path);
-    for end in (1..=names.len()).rev() {
-        if let Some((_, Some(found))) = resolve(index, &names[..end])? {
-            return Ok(found.is(Kind::Directory) && (end < names.len() || found.size == 0));
-        }
-    }
-    Ok(true)
 }

@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use emberfs_store::{Gap, MemoryMedium};
-use emberfs_types::{Change, Edit, Entry, Inode, MetaKey, Name, VolumeId};
+use emberfs_types::{Change, Edit, Entry, Inode, Kind, MetaKey, Name, VolumeId};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -250,8 +250,12 @@ impl Cluster for Recorder {
         Ok(self.inner.keys().cloned().collect())
     }
 
-    fn last_backup(&mut self, volume: &Path, _: bool) -> Result<Option<BackupId>> {
-        Ok(Some(self.inner[volume]))
+    fn last_backups(&mut self, volume: &Path) -> Result<BTreeMap<PathBuf, BackupId>> {
+        Ok([(Path::new("/").join(volume), self.inner[volume])].into())
+    }
+
+    fn unreleased_volumes(&mut self) -> Result<BTreeSet<PathBuf>> {
+        Ok(BTreeSet::new())
     }
 
     fn remove_volume(&mut self, volume: &Path) -> Result<()> {
@@ -289,13 +293,14 @@ struct Standby {
     dir: tempfile::TempDir,
     cluster: Recorder,
     version: Version,
+    name: &'static str,
 }
 
 impl Standby {
     fn new() -> Self {
         let dir = tempfile::tempdir().unwrap();
         fs::create_dir(dir.path().join("top")).unwrap();
-        Self { dir, cluster: Recorder::default(), version: Version::V6 }
+        Self { dir, cluster: Recorder::default(), version: Version::V6, name: "standby" }
     }
 
     fn catch_up(&mut self, source: &Source, changes: i64) -> Result<()> {
@@ -303,6 +308,7 @@ impl Standby {
         let (repository, lock_files) = (&source.site.repository, &["*.lock".into()]);
         let follower = Follower {
             repository,
+            cluster: self.name,
             path: "/",
             into,
             marker: "marker".as_ref(),
@@ -415,6 +421,82 @@ fn follow_through_damage() {
     assert_same(&kept(&standby), &source.describe(), 0);
 }
 
+/// PC1. Whichever object a new backup lacks, and however the step goes, the volume keeps every name of the old one.
+fn follow_without_an_object(seed: u64, compares: bool) {
+    let (mut source, mut standby) = (Source::new(seed), Standby::new());
+    (0..200).for_each(|_| source.change_at_random());
+    source.site.back_up();
+    standby.catch_up(&source, i64::MAX).unwrap();
+    let before = standby.describe();
+    (0..100).for_each(|_| source.change_at_random());
+    let new = source.site.back_up().id;
+    standby.cluster.applied.damage = compares.then_some(Damage::Metadata);
+    let (volume, manifest) = (source.site.repository.volume(b"/"), source.site.last_manifest());
+    let is_table = |id| manifest.runs.iter().flat_map(|it| &it.tables).any(|it| it.id == id);
+    let mut objects: Vec<_> =
+        manifest.objects.keys().copied().filter(|it| it.backup == new).collect();
+    objects.sort_by_key(|&it| !is_table(it));
+    assert!(objects.len() > 1);
+    for object in objects {
+        let path = source.site.dir.path().join(volume.object_name(object));
+        let sound = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        for _ in 0..2 {
+            standby.catch_up(&source, i64::MAX).unwrap_err();
+        }
+        let (after, expected) = (standby.describe(), source.describe());
+        if compares && !is_table(object) {
+            // Only what the new backup has at the same path can have taken a name.
+            let is_kept = |(path, it): (&PathBuf, &(_, _, Vec<u8>, _))| {
+                let is_replaced = path.ancestors().any(|at| {
+                    expected.get(at).is_some_and(|new| at == path || new.0 & 0o40000 == 0)
+                });
+                (after.contains_key(path) || is_replaced) && after.values().any(|now| now.2 == it.2)
+            };
+            assert!(before.iter().all(is_kept), "seed {seed}");
+        } else {
+            assert_eq!(standby.cluster.applied.unfinished(), None, "seed {seed}");
+            assert!(
+                before.iter().skip(1).all(|(path, it)| after.get(path) == Some(it)),
+                "seed {seed}"
+            );
+        }
+        fs::write(path, sound).unwrap();
+    }
+    standby.catch_up(&source, i64::MAX).unwrap();
+    assert_same(&standby.describe(), &source.describe(), seed);
+}
+
+/// SY1. The cluster's own last backup is still the newest when it begins to follow.
+fn follow_after_own_backup() {
+    let (mut source, mut standby) = (Source::new(0), Standby::new());
+    source.site.deliver("late", InodeId(10), b"mail");
+    source.site.back_up();
+    standby.name = "mail";
+    standby.cluster.applied =
+        Applied { has_own_files: true, keeps_files: true, ..Applied::default() };
+    standby.catch_up(&source, i64::MAX).unwrap();
+    source.site.unlink("late", Change::RemoveInode { inode: InodeId(10), size: 4 });
+    source.site.back_up();
+    source.site.edit_last_manifest(|it| it.summary.origin.cluster = "promoted".into());
+    standby.catch_up(&source, i64::MAX).unwrap();
+    let kept: Vec<_> = standby.describe().into_iter().filter(|it| it.1.2 == b"mail").collect();
+    assert!(
+        matches!(&kept[..], [(path, _)] if path.to_str().unwrap().starts_with(crate::SET_ASIDE))
+    );
+    assert!(!standby.cluster.applied.has_own_files && standby.cluster.applied.keeps_files);
+}
+
+/// A volume that has no backup loses its files only if they are to be discarded.
+fn follow_no_backup(has_own_files: bool) {
+    let (source, mut standby) = (Source::new(0), Standby::new());
+    let file = standby.dir.path().join("top/drill");
+    fs::write(&file, "mail").unwrap();
+    standby.cluster.applied.has_own_files = has_own_files;
+    standby.catch_up(&source, i64::MAX).unwrap();
+    assert_eq!(file.exists(), has_own_files);
+}
+
 /// SR1. A file that a backup cannot give keeps its old bytes under its new names, and all else follows by the difference.
 /// Returns how often a file has done so.
 fn follow_lost_blocks(seed: u64) -> usize {
@@ -468,7 +550,9 @@ fn follow_lost_blocks_at_version_5() {
     (0..100).for_each(|_| source.change_at_random());
     let hurt = source.site.disk.files(VolumeId::ROOT);
     source.back_up_damaged(|disk| {
-        hurt.iter().for_each(|&it| _ = disk.damage_file(VolumeId::ROOT, it))
+        for &file in &hurt {
+            disk.damage_file(VolumeId::ROOT, file);
+        }
     });
     let error = standby.catch_up(&source, i64::MAX).unwrap_err();
     assert!(error.to_string().contains("emberfs finalize"), "{error}");
@@ -585,6 +669,9 @@ fn a_volume_is_a_whole_backup_or_says_that_it_is_not() {
     follow_without_a_volume();
     follow_beside_deep_directories();
     follow_through_damage();
+    (0..4).for_each(|seed| follow_without_an_object(seed / 2, seed % 2 == 1));
+    follow_after_own_backup();
+    [true, false].into_iter().for_each(follow_no_backup);
     (0..8).for_each(follow_history);
     assert!((28..31).map(follow_lost_blocks).sum::<usize>() > 0);
     follow_lost_blocks_at_version_5();
