@@ -1,8 +1,9 @@
 //! Lets only its follower change a volume of a [standby](emberfs_types::Standby), and lets no follower change another.
 
 use emberfs_fs::Plan;
-use emberfs_types::{AdminOp, Op, Premise, TrashOp, W_OK};
+use emberfs_types::{AdminOp, Change, LockMark, Op, Premise, TrashOp, W_OK};
 
+use super::lock_files::disowning;
 use super::{Job, Primary};
 
 impl Primary {
@@ -22,7 +23,15 @@ impl Primary {
             && match request.op {
                 Op::Open { access } => access & W_OK != 0,
                 Op::Admin(ref op) => matches!(op, AdminOp::Trash(TrashOp::Undelete { .. })),
+                // A lock file must end with its holder, who may have outlived a drill.
+                ref op if *op == disowning() => {
+                    !plan.edit.iter().flat_map(|it| &it.changes).all(is_of_lock_file)
+                }
                 _ => plan.edit.is_some(),
             }
     }
+}
+
+fn is_of_lock_file(change: &Change) -> bool {
+    matches!(change, Change::PutInode(_, file) if file.lock_mark().is_some_and(|it| it != LockMark::RELEASED))
 }

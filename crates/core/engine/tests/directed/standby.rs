@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    AdminOp, Answer, Errno, FileId, Name, Op, ProcessId, R_OK, Reply, Standby, StandbyOp, TrashOp,
-    Version, W_OK,
+    AdminOp, Answer, Errno, FileId, Handle, Name, Op, ProcessId, R_OK, Reply, Standby, StandbyOp,
+    TrashOp, Version, W_OK,
 };
 
 use crate::rig::{A, B, D, Open, Rig, create, write};
@@ -56,6 +56,21 @@ fn only_the_follower_changes_a_standby_and_neither_quota_nor_trash_counts() {
     let trash = rig
         .call(Open { file: FileId::ROOT, ..others[0] }, Op::Admin(AdminOp::Trash(TrashOp::Report)));
     assert!(matches!(trash, Ok(Reply::Trash(Some(it))) if (it.tail, it.gaps) == (0, 1)));
+}
+
+#[test]
+fn a_lock_file_that_is_held_when_the_standby_begins_ends_with_its_holder() {
+    const LOCK: &str = "dovecot-uidlist.lock";
+    let rig = &mut Rig::new();
+    let mail = rig.create(B);
+    let holder = Open { node: A, pid: 1000, file: FileId::ROOT, handle: Handle(1000) };
+    rig.call(holder, create(LOCK)).unwrap();
+    rig.call(holder, Op::Release).unwrap();
+    turn(rig, mail, true);
+    rig.exit(holder);
+    rig.run(Duration::from_secs(1));
+    let look_up = Op::Lookup(Name::new(LOCK.as_bytes()).unwrap());
+    assert_eq!(rig.call(Open { file: FileId::ROOT, ..mail }, look_up), Err(Errno::ENOENT));
 }
 
 #[test]
