@@ -164,6 +164,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Browsing, rolling back and holding](browsing-backups.md)
 - [Backups at size, and at a distance](backups-at-size.md)
 - [A standby region](standby.md)
+- [A promotion as a state machine](promotion.md)
 - [Splicing a damaged index](splicing.md)
 - [Erasing a user](erasure.md)
 - [Settings, `du`, and the speed of a restore](operators-day.md)
@@ -794,6 +795,10 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [PC1. One bad table made a standby destroy its good copy](bugs/pc1-standby-destroys-its-good-copy.md)
 - [SY1. The way back destroyed the mail that only the old cluster had](bugs/sy1-way-back-destroys-mail.md)
 - [SY6, SY7 and SY9. Removed volumes stopped a standby and its promotion](bugs/sy6-volumes-that-stop-a-promotion.md)
+- [SY2, SY3 and SR5. A promotion finished a drill, forgot holds, and passed over empty volumes](bugs/sy2-promotion-finishes-a-drill.md)
+- [SY4 and KN23. Erased mail stayed in a standby](bugs/sy4-erased-mail-stays-in-a-standby.md)
+- [SY5. A lock file that was held during `follow` never ended](bugs/sy5-lock-file-outlives-a-drill.md)
+- [PC4. A second `follow` did not reach running followers](bugs/pc4-followers-keep-the-old-store.md)
 - [`backup run --quick` read the whole index](bugs/backup-run-scans-the-index.md)
 - [AH3. A volume forgot its accepted loss](bugs/ah3-loss-is-forgotten.md)
 - [AH2. A node still made a copy beneath a missing disk](bugs/ah2-copy-beneath-unrecorded-disk.md)

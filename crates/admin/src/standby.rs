@@ -35,6 +35,61 @@ pub struct Notes {
     /// Since version 6.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub made_under: Option<u64>,
+    /// In the root volume: the promotion that has begun since the last `follow`. Since version 6.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub promotion: Option<Promotion>,
+}
+
+/// How far a promotion has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promotion {
+    /// A random number, which its last [`Order`] has too.
+    pub id: u64,
+    /// What the operator has asked for.
+    pub kind: PromotionKind,
+    /// The step that may have begun. All before it are over.
+    pub phase: Phase,
+    /// The time after which no backup counts.
+    pub at: Option<DateTime<Utc>>,
+}
+
+/// What a promotion does about the repository.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PromotionKind {
+    /// It takes that over.
+    Real,
+    /// It only reads that.
+    Drill,
+    /// It does without.
+    AsIs,
+}
+
+impl PromotionKind {
+    /// The earlier phases are not for this kind.
+    pub const fn first_phase(self) -> Phase {
+        match self {
+            Self::Real => Phase::Trying,
+            Self::Drill => Phase::Applying,
+            Self::AsIs => Phase::Opening,
+        }
+    }
+}
+
+/// The steps of a promotion, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Phase {
+    /// The followers show that they can apply the backups.
+    Trying,
+    /// The other cluster is shut out of the repository.
+    TakingOver,
+    /// The followers apply what is left, and then nothing more.
+    Applying,
+    /// The volumes become writable.
+    Opening,
+    /// The files that no follower could apply are restored.
+    Restoring,
+    /// The cluster has forgotten the key.
+    Done,
 }
 
 /// An order to apply what is left, and then nothing more.
@@ -73,7 +128,7 @@ impl Notes {
     /// The notes without what version 6 has added, which release 0.6 would drop whenever it changed them.
     #[must_use]
     pub fn at_version_5(&self) -> Self {
-        Self { made_under: None, ..self.clone() }
+        Self { made_under: None, promotion: None, ..self.clone() }
     }
 
     /// The backup that the volume last equalled.
@@ -123,6 +178,8 @@ fn the_notes_of_version_5_are_stored_as_release_0_6_has_them() {
     let frozen = emberfs_golden::directory(emberfs_types::Version::V5).join("standby.txt");
     let frozen = std::fs::read_to_string(frozen).unwrap();
     let text = frozen.lines().find_map(|it| it.strip_prefix("notes\t")).unwrap();
-    let notes = Notes { made_under: Some(1), ..Notes::decode(text).unwrap() };
+    let promotion =
+        Some(Promotion { id: 1, kind: PromotionKind::Real, phase: Phase::Done, at: None });
+    let notes = Notes { made_under: Some(1), promotion, ..Notes::decode(text).unwrap() };
     assert_eq!(serde_json::to_string(&notes.at_version_5()).unwrap(), text);
 }

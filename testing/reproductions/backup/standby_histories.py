@@ -5,9 +5,11 @@ its control leaves out."""
 import json
 import os
 import signal
+import time
 from pathlib import Path
 
 import rig
+import s3
 from rig import CONTROL, WORK, must, run, until
 
 Mail = dict[str, bytes]
@@ -125,5 +127,103 @@ def split(it: Regions) -> tuple[bool, str]:
     return code == 0 and got == len(mail), f"`promote` exits with {code}, with {got} of {len(mail)} messages"
 
 
-VARIANTS = {"erased": erased, "down": down, "split": split}
+def held(it: Regions) -> tuple[bool, str]:
+    """SY3. A home is held. After the promotion, and before the first backup, it gets mail. `erase` is refused, and what
+    is then expunged can be restored. With `as-is` the promotion does not read the holds. The control adds the hold again."""
+    it.first.volume("mail")
+    deliver(f"{it.top}/mail/ada", 5, "early")
+    if rig.VARIANT == "held-as-is":
+        must(f"emberfs hold add {it.top}/mail/ada {it.repo}")
+    it.begin()
+    must(f"emberfs hold add {it.top}/mail/ada {it.repo}")
+    rig.need(it.promote("--as-is" if rig.VARIANT == "held-as-is" else "") == 0, "`promote` has failed")
+    home, since = f"{it.far}/mail/ada", time.strftime("%FT%TZ", time.gmtime(time.time() - 1))
+    if CONTROL:
+        must(f"emberfs backup run --take-over {it.far} {it.repo} && emberfs hold add {home} {it.repo}")
+    mail = deliver(home, 10, "late")
+    if run(f"emberfs erase --yes --skip-backup {home}", show=True)[0] == 0:
+        return False, "`erase` has destroyed a held home"
+    for name in mail:
+        os.remove(f"{home}/{name}")
+    said = must(f"emberfs backup run --recursive --take-over {it.far} {it.repo}", show=True)
+    run(f"emberfs backup restore /mail/ada --removed-since {since} --into out {it.repo}", show=True)
+    got = found_below("out", mail)
+    return got == len(mail) and "removed" not in said, f"`--removed-since` gives {got} of {len(mail)} held messages"
+
+
+def leftovers(it: Regions) -> tuple[bool, str]:
+    """SY4, KN23. In a drill, Ada expunges mail and gets more, and Bob's home is removed. The drill ends with `discard` or
+    `set-aside`, and the first cluster erases both. None of their mail is left, or comes back with `undelete`. Eve's
+    stays if it was set aside, even through another drill. In the control the drill changes only Eve's home."""
+    it.first.volume("mail")
+    must(f"emberfs volume set {it.top}/mail --keep-deleted '30 days'")
+    mail = deliver(f"{it.top}/mail/ada", 5, "ada") | deliver(f"{it.top}/mail/bob", 5, "bob")
+    deliver(f"{it.top}/mail/eve", 1)
+    it.begin()
+    rig.need(it.promote("--drill") == 0, "the drill has failed")
+    kept = deliver(f"{it.far}/mail/eve", 2, "own")
+    os.remove(f"{it.far}/mail/eve/own0")
+    if not CONTROL:
+        mail |= deliver(f"{it.far}/mail/ada", 5, "own")
+        must(f"rm -r {it.far}/mail/ada/ada[01] {it.far}/mail/ada/own0 {it.far}/mail/bob")
+    it.follow(f"--{rig.VARIANT}")
+    it.await_backups(it.back_up())
+    must(f"emberfs erase --yes {it.top}/mail/ada {it.top}/mail/bob {it.repo}")
+    rig.need(it.promote("--drill") == 0, "the second drill has failed")
+    it.follow("--discard")
+    rig.need(it.promote() == 0, "`promote` has failed")
+    must(f"mkdir {it.far}/mail/ada")
+    run(f"emberfs undelete {it.far}/mail --since '1 day ago'", show=True)
+    left, others = found_below(it.far, mail), found_below(it.far, kept)
+    is_right = left == 0 and others == (len(kept) if rig.VARIANT == "set-aside" else 0)
+    return is_right, f"{left} erased messages are left, and {others} of the {len(kept)} that Eve got in the drill"
+
+
+def discarded(it: Regions) -> tuple[bool, str]:
+    """Two volumes have mail that was set aside, and the first cluster removes one. `follow --discard` on that volume
+    lets it go, and spares the other. But it is refused under a hold. The control has no hold."""
+    it.first.volume("one", "two")
+    it.begin()
+    rig.need(it.promote("--drill") == 0, "the drill has failed")
+    deliver(f"{it.far}/one/ada", 2)
+    mail = deliver(f"{it.far}/two/bob", 2)
+    it.follow("--set-aside")
+    it.await_backups(it.back_up())
+    discard = f"emberfs standby follow {it.far}/one --discard {it.repo}"
+    if not CONTROL:
+        must(f"emberfs hold add {it.top}/one {it.repo}")
+        if "is held" not in run(discard, show=True)[1]:
+            return False, "`follow --discard` has not refused for the hold"
+        must(f"emberfs hold remove {it.top}/one {it.repo}")
+    must(f"emberfs volume remove --destroy-files {it.top}/one")
+    backups = it.back_up()
+    until("the refusal", lambda: "files of its own" in run(f"emberfs standby status {it.far}")[1], 90)
+    must(discard)
+    it.await_backups(backups)
+    got = found_below(it.far, mail)
+    return got == len(mail), f"the other volume has {got} of {len(mail)} messages"
+
+
+def moved(it: Regions) -> tuple[bool, str]:
+    """PC4. The bucket is copied to another store, and `follow` is given its address. The standby gets the next backup
+    from there, whether the old store is `stale` or `dead`. The control also spells the URL otherwise."""
+    old = s3.Store()
+    it.repo = old.repo
+    must(f"emberfs backup init {it.repo}")
+    it.begin()
+    s3.Store().objects.update(old.objects)
+    if rig.VARIANT == "dead":
+        asked: list[str] = []
+        old.intercept = lambda _, key, __: asked.append(key) or (503, s3.error("ServiceUnavailable"))
+        until("a request to the old store", lambda: asked)
+    it.repo = it.repo.replace("s3://bucket", "s3://bucket/") if CONTROL else it.repo
+    it.follow()
+    mail = deliver(f"{it.top}/ada", 5)
+    it.back_up()
+    code, got = it.promote(), found_below(it.far, mail)
+    return code == 0 and got == len(mail), f"`promote` exits with {code}, with {got} of {len(mail)} messages"
+
+
+VARIANTS = {"erased": erased, "down": down, "split": split, "discarded": discarded}
+VARIANTS |= {"held": held, "held-as-is": held, "discard": leftovers, "set-aside": leftovers, "stale": moved, "dead": moved}
 rig.main(lambda: VARIANTS[rig.VARIANT](Regions()), "etcd etcdctl", limit=400)

@@ -19,7 +19,7 @@ const NOT_COVERED: [&str; 6] = [
     "a file that was removed earlier, and that a process still has open",
     "nodes that held the volume earlier, damaged-N directories, journals that were set aside, and packs that `disk clean` would remove",
     "blocks that the disks have freed, failed disks, swap and memory",
-    "other repositories, a bucket's old versions, and files that were restored elsewhere",
+    "other repositories, a standby that is behind, a bucket's old versions, and files that were restored elsewhere",
 ];
 
 /// Reports a new erasure. `url` is the repository that has been told of it.

@@ -17,7 +17,17 @@ const POLL: Duration = Duration::from_millis(100);
 /// How many volumes are dealt with side by side.
 const AT_ONCE: usize = 32;
 
-#[derive(Clone, PartialEq, Eq)]
+/// The failure to reach a volume that is no longer in the map.
+#[derive(Debug)]
+pub struct Removed;
+
+impl std::fmt::Display for Removed {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("the volume has been removed")
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Entry {
     pub is_on: bool,
     pub epoch: Epoch,
@@ -52,28 +62,26 @@ impl Entry {
         volume: VolumeId,
         change: impl Fn(&mut Self) -> Result<()>,
     ) -> Result<Self> {
-        let began = Instant::now();
-        loop {
-            let error = match Self::read(cluster, volume) {
-                Ok(old) => {
-                    let mut new = old.clone();
-                    change(&mut new)?;
-                    match (new != old).then(|| new.store(cluster, volume)) {
-                        Some(Err(error)) => error,
-                        _ => return Ok(new),
-                    }
-                }
-                Err(error) => error,
-            };
-            if error.downcast_ref() == Some(&Errno::ENOSYS) {
-                bail!("the cluster's protocol version is too old; run `emberfs finalize`");
-            } else if began.elapsed() > TIMEOUT {
-                return Err(
-                    error.context("the volume does not answer; see `emberfs status --cluster`")
-                );
+        persist(cluster, volume, || {
+            let old = Self::read(cluster, volume)?;
+            let mut new = old.clone();
+            if let Err(refusal) = change(&mut new) {
+                return Ok(Err(refusal));
             }
-            thread::sleep(POLL);
-        }
+            let frozen = new.notes.at_version_5();
+            if new != old && frozen != new.notes && version(cluster)? < Version::V6 {
+                new.notes = frozen;
+            }
+            if new != old {
+                new.store(cluster, volume)?;
+            }
+            Ok(Ok(new))
+        })?
+    }
+
+    /// Whether a promotion has made the volume writable.
+    pub const fn has_been_opened(&self) -> bool {
+        !self.is_on && self.notes.id != 0
     }
 
     /// How the volume differs from the one that was backed up.
@@ -102,14 +110,31 @@ impl Entry {
 
     fn store(&self, cluster: &Cluster, volume: VolumeId) -> Result<()> {
         let Self { is_on, epoch, swaps, .. } = *self;
-        let mut notes = self.notes.at_version_5();
-        if notes != self.notes && version(cluster)? >= Version::V6 {
-            notes.clone_from(&self.notes);
-        }
         let (notes, private_notes) =
-            (serde_json::to_string(&notes)?, serde_json::to_string(&self.private)?);
+            (serde_json::to_string(&self.notes)?, serde_json::to_string(&self.private)?);
         let new = Standby { is_on, epoch, swaps, notes, private_notes };
         ask(cluster, volume, StandbyOp::Swap(new.into())).map(drop)
+    }
+}
+
+/// Repeats a call to a volume until it succeeds, for as long as a takeover may take.
+pub fn persist<T>(cluster: &Cluster, volume: VolumeId, call: impl Fn() -> Result<T>) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        let error = match call() {
+            Ok(answer) => return Ok(answer),
+            Err(error) => error,
+        };
+        let errno = error.downcast_ref().copied();
+        let is_removed = || matches!(cluster.map.read(volume), Ok(Some(it)) if it.is_removed());
+        if errno == Some(Errno::ENOSYS) {
+            bail!("the cluster's protocol version is too old; run `emberfs finalize`");
+        } else if volume != VolumeId::ROOT && began.elapsed() > POLL && is_removed() {
+            bail!(Removed);
+        } else if began.elapsed() > TIMEOUT {
+            return Err(error.context("the volume does not answer; see `emberfs status --cluster`"));
+        }
+        thread::sleep(POLL);
     }
 }
 

@@ -10,15 +10,16 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use emberfs_admin::standby::{Notes, Order};
-use emberfs_backup::follow::{self, Applied, Follower};
-use emberfs_backup::{BackupId, Error, Repository, VolumeSettings};
+use emberfs_backup::follow::{self, Applied, Erasures, Follower};
+use emberfs_backup::{Access, BackupId, Error, Repository, VolumeSettings};
 use emberfs_types::{
-    AdminOp, Epoch, FileId, JunctionStage, Ownership, Placement, StandbyOp, TrashOp, Version,
-    VolumeId, erasure_tag,
+    AdminOp, Epoch, FileId, JunctionStage, Ownership, Placement, StandbyOp, TrashMark, TrashOp,
+    Version, VolumeId, erasure_tag,
 };
 use rustix::process::{Signal, set_parent_process_death_signal};
 
 use super::entry::{self, Entry};
+use super::leftovers;
 use crate::cluster::{Cluster, wait_for, with_retries};
 use crate::show::safe;
 use crate::{undelete, volume};
@@ -80,7 +81,7 @@ impl Arguments {
 impl Session<'_> {
     fn follow(&mut self) -> Result<()> {
         let (cluster, Placement { volume, path, .. }) = (self.cluster, self.placement.clone());
-        let repository = loop {
+        let (repository, access) = loop {
             let root = Entry::wait(cluster, VolumeId::ROOT).context("/")?;
             if self.leave_if_late(&root)? {
                 return Ok(());
@@ -89,13 +90,14 @@ impl Session<'_> {
                 Some(access) => {
                     // A stolen node must not get this one to use its own credentials.
                     access.expect_self_contained()?;
+                    leave_when_replaced(cluster, access.clone())?;
                     let repository = Repository::open(&access)?;
                     ensure!(
                         repository.id() == self.notes.repo_id,
                         "{} is another repository now",
                         access.url
                     );
-                    break repository;
+                    break (repository, access);
                 }
                 None => thread::sleep(TICK),
             }
@@ -119,6 +121,12 @@ impl Session<'_> {
             if !is_due || notes.is_doomed {
                 thread::sleep(TICK);
                 continue;
+            }
+            // The order must be carried out from the store that the promotion takes over.
+            if notes.order.is_some()
+                && is_replaced(&Entry::wait(cluster, VolumeId::ROOT).context("/")?, &access)
+            {
+                return Ok(());
             }
             // The root volume may have been promoted only since this follower began.
             if Instant::now() >= plan_at
@@ -211,7 +219,7 @@ impl Session<'_> {
                 ensure!(
                     *is_on && !notes.applied.keeps_files,
                     "{path} is no longer in the backups, but has files of its own. Copy what you need, and run \
-                     `emberfs standby follow` with --discard"
+                     `emberfs standby follow --discard` on that volume's path"
                 );
                 notes.is_doomed = true;
                 Ok(())
@@ -237,6 +245,23 @@ impl Session<'_> {
         self.cluster.administer(FileId::root_of(self.placement.volume), op)??;
         Ok(())
     }
+}
+
+fn is_replaced(root: &Entry, access: &Access) -> bool {
+    root.private.access.as_ref().is_some_and(|it| it != access)
+}
+
+/// Ends the process once `follow` has given other variables. A request to the old store may take minutes to fail.
+fn leave_when_replaced(cluster: &Cluster, access: Access) -> Result<()> {
+    let cluster = Cluster { config: cluster.config.clone(), map: cluster.map.clone() };
+    let watch = move || {
+        while !Entry::read(&cluster, VolumeId::ROOT).is_ok_and(|it| is_replaced(&it, &access)) {
+            thread::sleep(LOOK_EVERY[1]);
+        }
+        std::process::exit(0)
+    };
+    thread::Builder::new().spawn(watch)?;
+    Ok(())
 }
 
 #[expect(clippy::needless_pass_by_value, reason = "it is given to `map_err`")]
@@ -344,6 +369,15 @@ impl follow::Cluster for Session<'_> {
         let retain =
             undelete::ask(self.cluster, self.placement.volume, TrashOp::Retain(retention_s));
         retain.map(drop).map_err(refused)
+    }
+
+    fn hold(&mut self) -> Result<(), Error> {
+        self.administer(AdminOp::Trash(TrashOp::AwaitBackup(TrashMark::HOLD))).map_err(refused)
+    }
+
+    fn erase_leftovers(&mut self, erasures: &Erasures<'_>) -> Result<(), Error> {
+        let keeps_files = self.update(|_| {}).map_err(refused)?.notes.applied.keeps_files;
+        leftovers::erase(self.cluster, &self.placement, erasures, keeps_files).map_err(refused)
     }
 
     fn note_setback(&mut self, error: &Error) {

@@ -5,7 +5,10 @@
 mod entry;
 mod follow;
 mod follower;
+mod leftovers;
+mod owed;
 mod promote;
+mod promotion;
 mod status;
 
 use std::path::Path;

@@ -43,6 +43,7 @@ impl Status {
         }
         let Some(repo) = following else {
             print("This cluster is no standby.");
+            rows[0]["warning"].as_str().filter(|_| has_key).into_iter().for_each(print);
             return Ok(());
         };
         let mut text = format!("The cluster follows {repo}.\n\n");
@@ -89,9 +90,15 @@ fn row(Placement { volume, path, primary, .. }: &Placement, entry: &Result<Entry
     row["time"] = notes.backup().map(backup::time).into();
     row["lag_seconds"] = notes.lag().filter(|_| *is_on).map(|it| it.as_secs()).into();
     row["error"] = private.error.clone().into();
-    let is_promoting = if *is_on { notes.order.is_some() } else { private.access.is_some() };
-    let promoting =
-        "A promotion has begun. If it was interrupted, run `promote` or `follow` again.";
-    row["warning"] = is_promoting.then(|| promoting.into()).or_else(|| entry.warning()).into();
+    let promoting = match (*is_on, notes.order, &private.access) {
+        (true, Some(_), _) => Some(
+            "A promotion or a drill has begun. If it was interrupted, run the same command again, or `follow`.",
+        ),
+        (false, _, Some(_)) => Some(
+            "The promotion has yet to restore the files that may have been moved. If it was interrupted, run it again.",
+        ),
+        _ => None,
+    };
+    row["warning"] = promoting.map(String::from).or_else(|| entry.warning()).into();
     row
 }

@@ -366,6 +366,11 @@ impl VolumeStore<'_> {
         Ok(self.erasures()?.len())
     }
 
+    /// The prefix and the time of each record.
+    pub(crate) fn erasure_times(&self) -> Result<Vec<(String, Timestamp)>> {
+        Ok(self.erasures()?.into_iter().map(|it| (it.prefix, it.time)).collect())
+    }
+
     fn erasures_kind(&self) -> String {
         format!("erasures{}", self.prefix)
     }

@@ -12,6 +12,7 @@
 
 mod apply;
 mod diff;
+mod erasures;
 mod gaps;
 mod names;
 mod route;
@@ -25,7 +26,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use chrono::{DateTime, Utc};
-use emberfs_types::{InodeId, Ownership, Version};
+use emberfs_types::{InodeId, Ownership, TrashMark, Version};
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,7 @@ use crate::{Error, Progress, Repository, Result, sets};
 use route::Route;
 
 pub use super::walk::first_file;
+pub use erasures::Erasures;
 pub use gaps::Damage;
 pub(super) use gaps::Gaps;
 
@@ -123,6 +125,10 @@ pub trait Cluster {
     fn create_volumes(&mut self, volumes: &BTreeSet<PathBuf>) -> Result<bool>;
     /// Has the disks drop the bytes of all that has been removed, because these paths or others have been erased.
     fn note_erasures(&mut self, paths: &[PathBuf]) -> Result<()>;
+    /// Destroys what these cover in the trash, and among the files that have been set aside.
+    fn erase_leftovers(&mut self, erasures: &Erasures<'_>) -> Result<()>;
+    /// Marks the volume as held. A promotion that lacks the repository cannot find that out.
+    fn hold(&mut self) -> Result<()>;
     /// Gives the volume its quota and the retention of its trash.
     fn configure(&mut self, settings: VolumeSettings) -> Result<()>;
     /// Is told why a step by the difference has failed, so that every file will be compared.
@@ -195,6 +201,10 @@ impl<'a> Follower<'a> {
         let mut goal = self.goal(at)?;
         if applied.step.is_none() && applied.whole == Some(goal.edition) && at.is_none() {
             return Ok(());
+        }
+        // Only the directories that the step will remove lead to the trash's files.
+        if goal.edition.erasures > applied.whole.map_or(0, |it| it.erasures) {
+            cluster.erase_leftovers(&Erasures::of(self)?)?;
         }
         // The standby may have the only copy of what the repository has lost.
         if let Some(last) = applied.whole.and_then(|it| it.backup)
@@ -458,6 +468,9 @@ impl Step<'_> {
                 above.insert(path.clone(), (kept, emberfs_types::Xattrs::default()));
             }
         }
+        if self.applied.has_own_files && to.erasures > 0 {
+            self.cluster.erase_leftovers(&Erasures::of(&self.follower)?)?;
+        }
         target.sync()?;
         apply::remove_tree(target, self.follower.marker)?;
         if let Some((_, index)) = backup
@@ -487,6 +500,12 @@ impl Step<'_> {
         }
         if let Some(settings) = backup.and_then(|(it, _)| it.addenda.settings) {
             self.cluster.configure(settings)?;
+        }
+        if backup
+            .and_then(|it| it.0.addenda.trash.as_ref()?.mark)
+            .is_some_and(|it| it.run == TrashMark::HOLD)
+        {
+            self.cluster.hold()?;
         }
         if to.erasures > self.applied.whole.map_or(0, |it| it.erasures) {
             self.cluster.note_erasures(erased)?;

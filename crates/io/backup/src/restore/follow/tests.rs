@@ -272,6 +272,14 @@ impl Cluster for Recorder {
         Ok(())
     }
 
+    fn erase_leftovers(&mut self, _: &Erasures<'_>) -> Result<()> {
+        Ok(())
+    }
+
+    fn hold(&mut self) -> Result<()> {
+        unreachable!("it has no trash")
+    }
+
     fn configure(&mut self, _: VolumeSettings) -> Result<()> {
         Ok(())
     }
