@@ -156,6 +156,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [What a local user could do, and what the kernel lets us refuse](local-users.md)
 - [Noticing a restore of etcd without asking etcd (V8)](watermarks.md)
 - [Noticing that a journal has gone back (U5, S9r)](journal-watermarks.md)
+- [Checking a node's age in every election, and having its peers remember it (DK7, U5)](age-checks.md)
 - [Running beside only the last release](one-release-back.md)
 - [Old formats are converted as they are read](converting-on-reading.md)
 - [The trash, and sets of backups](trash.md)

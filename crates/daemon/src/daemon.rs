@@ -13,7 +13,7 @@ use emberfs_admin::certificate::load_tls;
 use emberfs_admin::{Config, Polling};
 use emberfs_engine::{Engine, NodeState, Recovered};
 use emberfs_fuse::{DeviceError, Features, InvalidatorLink, Session};
-use emberfs_journal::{FileJournal, MappedRecoveryTable};
+use emberfs_journal::{FileJournal, MappedRecoveryTable, Recovery};
 use emberfs_shm::now;
 use emberfs_types::planted::{self, Bug};
 use emberfs_types::{Incarnation, Instant, ShardId};
@@ -178,15 +178,18 @@ fn open(
 
     absence::remove_stand_ins(config);
     let absence = if failed_disk.is_some() { failed_disk } else { Absence::for_rebuild(config)? };
-    let ((journal, recovery), stand_in) = match &absence {
-        Some(absence) => {
-            let (journal, store) = absence.open_stand_ins(config, mailboxes.store_waker())?;
-            (journal, Some(store))
-        }
+    let stand_ins = absence.as_ref().map(|it| it.open_stand_ins(config, mailboxes.store_waker()));
+    let (((journal, recovery), has_moved), stand_in) = match stand_ins.transpose()? {
+        Some((journal, store)) => ((journal, false), Some(store)),
         None => (open_journal(config)?, None),
     };
     let server = absence.is_none().then(|| twin::server_id(config)).transpose()?;
-    let memory = known_entries(config, server, (&journal, &recovery), &version, tls.as_ref())?;
+    let mut memory = known_entries(config, server, &recovery, tls.as_ref());
+    if absence.is_none() {
+        memory.journal_check =
+            journal_check::begin(config, journal.share()?, &recovery, has_moved, version.clone());
+    }
+    memory.journal_check.iter().for_each(|it| node_state.totals().set_journal_age(it.age.clone()));
     let wake = mailboxes.map_waker();
     let map = emberfs_map::Service::start(config.open_map()?, config.node, memory, wake)?;
     let shelves =
@@ -259,26 +262,22 @@ fn open(
     })
 }
 
-/// What the node's disks know of the map, and what the map must check. A daemon without its copies is no `server`.
+/// What the node's disks know of the map. A daemon without its copies is no `server`.
 fn known_entries(
     config: &Config,
     server: Option<emberfs_types::ServerId>,
-    (journal, recovery): (&FileJournal, &emberfs_journal::Recovery),
-    version: &emberfs_net::ClusterVersion,
+    recovery: &Recovery,
     tls: Option<&emberfs_net::Tls>,
-) -> io::Result<emberfs_map::KnownEntries> {
+) -> emberfs_map::KnownEntries {
     let held = recovery.copies.values().filter_map(|it| Some(it.metadata.clone()?.placement));
     let mut known = emberfs_map::KnownEntries::open(held, twin::members_file(config));
     known.lacks_journal = server.is_none();
     known.tenancy = twin::tenancy(config, server, recovery, tls).into();
-    if server.is_some() {
-        known.journal_check =
-            Some(journal_check::begin(config, journal.share()?, recovery, version.clone()));
-    }
-    Ok(known)
+    known
 }
 
-fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recovery), Error> {
+/// Also says whether a change of `log_dir` has left the last journal behind.
+fn open_journal(config: &Config) -> Result<((FileJournal, Recovery), bool), Error> {
     let run_number = RandomState::new().hash_one(now()) as u32;
     let options = emberfs_journal::Options {
         size: config.journal_bytes() as u64,
@@ -286,7 +285,7 @@ fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recove
         polls: config.polling == Polling::Always,
         faults: config.faults,
         last_run: journal_place::begin_opening(config, run_number),
-        stale_run: journal_check::stale_run(config),
+        stale_journal: journal_check::stale_journal(config),
         run_number: Some(run_number),
     };
     let attempt = || FileJournal::open(&config.journal_dir(), options);
@@ -317,7 +316,7 @@ fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recove
     if let Some(damage) = recovery.damage {
         warn!(?damage, "the journal is damaged; the lost records will be fetched from the peers");
     }
-    Ok((journal, recovery))
+    Ok(((journal, recovery), options.last_run.is_some()))
 }
 
 fn plant_bug() {

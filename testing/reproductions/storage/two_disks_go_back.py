@@ -17,13 +17,8 @@ from pathlib import Path
 
 import rig
 from fleet import Fleet, send
+from images import MESSAGE, copy_disks
 from rig import CONTROL, VARIANT, must, run, until
-
-MESSAGE = b"a confirmed message"
-
-
-def copy_disks(source, target):
-    must(f"for n in 1 2; do mkdir -p {target}$n && rm -rf {target}$n/* && cp -a {source}$n/. {target}$n/; done")
 
 
 def take_images(f):

@@ -128,8 +128,7 @@ impl World {
                 self.map[old.volume.0 as usize] = (*new).clone();
                 MapEvent::Swapped(*new)
             }
-            MapRequest::Swap { old, .. } => MapEvent::Read(self.map[old.volume.0 as usize].clone()),
-            MapRequest::Read(volume) => MapEvent::Read(self.map[volume.0 as usize].clone()),
+            lost => MapEvent::Read(self.map[lost.volume().0 as usize].clone()),
         };
         self.tell(MAP, asker, Event::Map(answer));
     }

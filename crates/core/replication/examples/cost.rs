@@ -49,7 +49,7 @@ fn settle(cores: &mut [Replicator<NullJournal>; 3], map: &mut [Placement], now: 
                         let last = records[records.len() - 1].position;
                         Event::Store(StoreEvent::Digested(volume, last))
                     }
-                    Output::Store(_) | Output::Notice(_) | Output::Remember(_) => continue,
+                    _ => continue,
                 };
                 cores[at].handle_event(now, event);
                 is_busy = true;

@@ -13,6 +13,7 @@ use emberfs_types::{
     Placement, Position, StoreJob, StoredCopy, VolumeId,
 };
 
+use crate::age::election::AgeCheck;
 use crate::bare::BareReports;
 use crate::commit::primary::Leading;
 use crate::context::Cx;
@@ -73,6 +74,7 @@ pub(crate) struct VolumeCopy {
     pub bare_reports: BareReports,
     pub takeover: Takeover,
     pub ballot: Ballot,
+    pub age_check: AgeCheck,
     pub logged: Logged,
     pub imports: Imports,
     pub exports: Exports,
@@ -134,6 +136,7 @@ impl VolumeCopy {
             bare_reports: BareReports::default(),
             takeover: Takeover::default(),
             ballot: Ballot::default(),
+            age_check: AgeCheck::default(),
             logged: Logged::default(),
             imports: Imports::recover(stored, now),
             exports: Exports::default(),
@@ -272,6 +275,8 @@ impl VolumeCopy {
             Topic::PreVote(state, echo) => self.handle_pre_vote(cx, from, *state, echo),
             Topic::RequestVote(state) => self.handle_vote_request(cx, from, &state),
             Topic::Vote(state) => self.handle_vote(cx, from, *state),
+            Topic::ReadWatermark(epoch) => self.read_watermark(cx, from, epoch),
+            Topic::Watermark(epoch, stored) => self.handle_watermark(cx, epoch, &stored),
             Topic::Restarted(epoch) => self.handle_restarted(cx, from, epoch),
             Topic::Claimed(epoch) => self.handle_claimed(cx, epoch),
             Topic::LostRecords(after, records) => self.handle_lost_records(cx, after, records),
@@ -342,7 +347,7 @@ impl VolumeCopy {
     pub fn end_election(&mut self, now: Instant) {
         self.takeover.settle(now);
         self.resume_promise(now);
-        self.ballot = Ballot::default();
+        (self.ballot, self.age_check) = Default::default();
     }
 
     /// Gives up the copy's role in its current epoch.

@@ -25,6 +25,7 @@
 //! | `integrity` | recovery when copies have lost data | R17, R18 |
 //! | `repair` | replacing damaged blocks and rows from other copies | R18 |
 //! | `disk_health` | continuing without a full or slow disk | R19 |
+//! | `age` | noticing that a disk or a whole machine has gone back | R17 |
 //! | `stragglers` | moving volumes off a node that is starved or far away | R19 |
 //!
 //! It assumes that messages may be lost, repeated and reordered, but not forged. Clocks must run
@@ -33,6 +34,7 @@
 
 #![forbid(unsafe_code)]
 
+mod age;
 mod bare;
 mod commit;
 mod context;
@@ -58,6 +60,7 @@ use emberfs_types::{
     Epoch, Incarnation, Index, Instant, MapRequest, NodeId, Placement, Record, StoreJob, VolumeId,
 };
 
+pub use age::{JournalAge, JournalBehind, Opening};
 pub use commit::group_commit::Deferral;
 pub use commit::ship::WINDOW;
 pub use election::handover::Refusal;

@@ -3,10 +3,13 @@
 use bytes::Bytes;
 use emberfs_types::{
     Chunk, Epoch, EpochId, ExportId, Incarnation, Index, InodeId, Instant, LeaseTerm, Membership,
-    MembershipVersion, NodeId, Patch, Position, Record, ResumePoint, SpaceLevel, VolumeId, Wanted,
+    MembershipVersion, NodeId, Patch, Position, Record, ResumePoint, SpaceLevel, StoredPositions,
+    VolumeId, Wanted,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use crate::age::witness::{JournalReport, Testimony};
 
 /// A message between two replicators. It encodes to less than 4 MB.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,6 +32,8 @@ impl Message {
                 | Body::PromisesAt(..)
                 | Body::Complaint(_)
                 | Body::Overslept
+                | Body::Journal(_)
+                | Body::Reminder(_)
         )
     }
 
@@ -62,6 +67,10 @@ pub(crate) enum Body {
     Complaint(Vec<NodeId>),
     /// The sender keeps waking late, so it should be timed at all instants. Since version 5.
     Overslept,
+    /// How far the sender's journal is flushed. Since version 6.
+    Journal(JournalReport),
+    /// The receiver's node has reported more than that before. Since version 6.
+    Reminder(Testimony),
 }
 
 impl Body {
@@ -129,6 +138,10 @@ pub(crate) enum Topic {
     FetchThin(Box<Fetch>, ResumePoint, Index),
     /// The stream is committed up to this position. It came with version 5.
     Committed(Position),
+    /// The sender needs its watermark for the election in this epoch. It came with version 6.
+    ReadWatermark(Epoch),
+    /// The receiver's watermark, as read for that request. It came with version 6.
+    Watermark(Epoch, StoredPositions),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -17,12 +17,41 @@ use crate::{
 pub struct JournalMark(pub u64);
 
 /// How far a journal has been flushed. Unlike a [`JournalMark`], it keeps its meaning through restarts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct JournalPosition {
     /// Tells the journal from all others, including one that was made from it.
     pub journal: u64,
     /// It never falls while the disk keeps what was flushed.
     pub address: u64,
+}
+
+impl JournalPosition {
+    /// Whether this is a later position of the same journal.
+    pub const fn is_beyond(self, other: Self) -> bool {
+        self.journal == other.journal && self.address > other.address
+    }
+}
+
+/// What a node's watermark in the map says of its journals (R17).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoredPositions {
+    /// The latest journal comes first.
+    pub journals: Vec<JournalPosition>,
+    /// Whether they are also under the key that came with version 6, which no earlier release writes.
+    pub has_own_key: bool,
+}
+
+impl StoredPositions {
+    /// Adds whatever `other` has beyond these.
+    pub fn merge(&mut self, other: &Self) {
+        self.has_own_key |= other.has_own_key;
+        for &position in &other.journals {
+            match self.journals.iter_mut().find(|it| it.journal == position.journal) {
+                Some(known) => known.address = known.address.max(position.address),
+                None => self.journals.push(position),
+            }
+        }
+    }
 }
 
 /// An entry of the journal. Each belongs to one volume.
@@ -64,6 +93,11 @@ pub trait Journal {
     /// Says whether the volume's copy has caught up, outside the disk. The next daemon finds that in
     /// [`JournalCopy::caught_up`] if it can be proved that the journal has not gone back (R13).
     fn note_caught_up(&mut self, _volume: VolumeId, _caught_up: Option<CaughtUp>) {}
+
+    /// How far the journal is on the disk, if it can tell.
+    fn flushed_position(&self) -> Option<JournalPosition> {
+        None
+    }
 
     /// The share of the journal that cannot be written now, from 0 to 1.
     fn fill(&self) -> f64;

@@ -64,8 +64,9 @@ pub struct Options {
     /// The [run](FileJournal::run) of the node's last journal, if that was in another directory. Any other
     /// journal is out of date, so its copies keep their records, but lose their marks (R17).
     pub last_run: Option<u64>,
-    /// A run that has found its journal to have gone back. If that was the last, the copies lose their marks too.
-    pub stale_run: Option<u64>,
+    /// A journal that has been found to have gone back. Its copies lose their marks too, and it is replaced,
+    /// since its addresses have been used before.
+    pub stale_journal: Option<u64>,
     /// A fresh random number for the new run. By it the caller can recognize the journal after a crash amid the opening.
     pub run_number: Option<u32>,
 }
@@ -83,7 +84,7 @@ impl Default for Options {
             polls: false,
             faults: false,
             last_run: None,
-            stale_run: None,
+            stale_journal: None,
             run_number: None,
         }
     }
@@ -122,6 +123,8 @@ impl FileJournal {
         }
         fs::create_dir_all(dir)?;
         let lock = lock(File::open(dir)?)?;
+        // A crash may have left mail in it, which no erasure would reach.
+        _ = fs::remove_file(dir.join(DRAFT));
         let (mut log, mut recovery) = match read_write().open(dir.join(JOURNAL)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 disown_kept_journals(dir)?;
@@ -157,11 +160,14 @@ impl FileJournal {
                 }
             },
         };
-        if options.last_run.is_some_and(|run| log.previous_run().is_none_or(|it| it.0 != run))
-            || recovery.end.is_some_and(|(run, _)| Some(run) == options.stale_run)
+        let is_stale = recovery.end.is_some_and(|it| Some(it.1.journal) == options.stale_journal);
+        if is_stale
+            || options.last_run.is_some_and(|run| log.previous_run().is_none_or(|it| it.0 != run))
         {
             disown_kept_journals(dir)?;
-            if drop_marks(&mut recovery) {
+            if drop_marks(&mut recovery) || is_stale {
+                // A journal that is still open would keep its room.
+                drop(log);
                 (log, recovery) = rewrite(dir, size, options, recovery)?;
             }
         }
@@ -175,6 +181,7 @@ impl FileJournal {
             read.push(path);
         }
         if has_restored {
+            drop(log);
             (log, recovery) = rewrite(dir, size, options, recovery)?;
             lock.sync_all()?;
         }
@@ -333,8 +340,8 @@ fn restore_copies(
     has_restored
 }
 
-/// Replaces the journal with one that holds `recovery`. If a damaged journal leaves no room for its
-/// successor, a smaller one holds `recovery` in between.
+/// Replaces the journal with one that holds `recovery`. If the old journal leaves no room for its successor,
+/// a smaller one holds `recovery` in between. A sound journal is not given up so for a larger one, which may never fit.
 fn rewrite(
     dir: &Path,
     size: u64,
@@ -342,10 +349,10 @@ fn rewrite(
     recovery: Recovery,
 ) -> Result<(Log<Mapping>, Recovery), OpenError> {
     let attempt = |size| replace(dir, size, options, &recovery);
+    let may_step = recovery.damage.is_some()
+        || fs::metadata(dir.join(JOURNAL)).is_ok_and(|old| old.len() == size);
     let log = match attempt(size) {
-        Err(OpenError::Io(error))
-            if error.kind() == io::ErrorKind::StorageFull && recovery.damage.is_some() =>
-        {
+        Err(OpenError::Io(error)) if error.kind() == io::ErrorKind::StorageFull && may_step => {
             let mut smaller = (Options::SIZE_MIN..size)
                 .step_by(Options::SIZE_MIN as usize)
                 .map(|it| attempt(it.next_multiple_of(PAGE)));

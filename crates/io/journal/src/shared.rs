@@ -335,6 +335,10 @@ impl FileJournal {
 }
 
 impl Journal for FileJournal {
+    fn flushed_position(&self) -> Option<emberfs_types::JournalPosition> {
+        Some(self.position())
+    }
+
     fn append(
         &mut self,
         volume: VolumeId,

@@ -580,3 +580,14 @@ fn a_journal_that_has_been_moved_keeps_its_marks_and_one_that_was_left_behind_lo
     assert!(!start(Some(run)).1, "another run has come since");
     assert!(!start(None).1, "the marks have come back");
 }
+
+#[test]
+fn an_opening_removes_the_draft_that_a_crash_has_left() {
+    let (dir, size) = (tempfile::tempdir().unwrap(), Options::SIZE_MIN);
+    let open =
+        || drop(FileJournal::open(dir.path(), Options { size, ..Options::default() }).unwrap());
+    open();
+    std::fs::write(dir.path().join("journal.new"), "mail").unwrap();
+    open();
+    assert!(!dir.path().join("journal.new").exists());
+}

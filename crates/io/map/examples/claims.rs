@@ -35,7 +35,7 @@ fn claim(service: &Service, volumes: u32) -> Duration {
             }
             Some(MapEvent::Failed(volume)) => service.submit(MapRequest::Read(volume)),
             Some(MapEvent::Swapped(_)) => left -= 1,
-            Some(MapEvent::Seen(_)) => {}
+            Some(MapEvent::Seen(_) | MapEvent::Watermark(..)) => {}
             None => thread::park(),
         }
     }

@@ -67,6 +67,7 @@ fn take_over(
         while let Some(event) = service.try_recv() {
             let now = start.elapsed();
             match event {
+                MapEvent::Watermark(..) => {}
                 MapEvent::Failed(volume) => {
                     open.entry(volume)
                         .and_modify(|due| *due = (now + RETRY, due.1.min(now + RECHECK)));

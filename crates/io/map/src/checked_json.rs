@@ -6,12 +6,14 @@
 use serde::Serialize;
 use serde::de::{DeserializeOwned, Error};
 
+/// The value's text, and its checksum.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     let mut text = serde_json::to_vec(value).expect("the map's entries can be encoded");
     text.extend(checksum(&text));
     text
 }
 
+/// Fails if the text has a wrong checksum.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> serde_json::Result<T> {
     let (text, found) = bytes.split_at(bytes.trim_ascii_end().len());
     if has_checksum(bytes) && !checksum(text).starts_with(found) {

@@ -8,6 +8,7 @@
 //! PREFIX/era        when etcd was last restored
 //! PREFIX/heard/N    the era in which node N last checked in
 //! PREFIX/mark/N     node N's watermark, which has its journals' positions from version 5 on
+//! PREFIX/journals/N the same positions from version 6 on, where no image of an earlier release can wipe them
 //! PREFIX/revoked    the list of revoked certificates
 //! PREFIX/tenures    empty, and written whenever a server takes over a node from another
 //! ```
@@ -21,6 +22,7 @@
 //! the others as well if that one is slow.
 
 mod era;
+mod positions;
 mod rewrite;
 mod swaps;
 mod users;
@@ -32,7 +34,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use emberfs_types::{ClusterId, JournalPosition, NodeId, Placement, VolumeId, text};
+use emberfs_types::{ClusterId, NodeId, Placement, StoredPositions, VolumeId, text};
 use etcd_client::{
     AlarmAction, AlarmType, Certificate, Client, Compare, CompareOp, ConnectOptions, GetOptions,
     GetResponse, Identity, KeyValue, StatusResponse, TlsOptions, Txn, TxnOp, TxnOpResponse,
@@ -43,7 +45,7 @@ use tracing::warn;
 
 use crate::format::Era;
 use crate::{
-    Batch, Entry, Error, EtcdSettings, Map, SealKeys, Swap, Watch, Watermark, format, watermark,
+    Batch, Entry, Error, EtcdSettings, Map, Raise, SealKeys, Swap, Watch, Watermark, format,
 };
 
 /// How long a member may take over a read before the next one is asked too.
@@ -71,6 +73,7 @@ const HEARD: &str = "heard";
 /// Holds the last era in which volume numbers were skipped.
 const SKIPPED: &str = "skipped";
 const WATERMARKS: &str = "mark";
+const JOURNALS: &str = "journals";
 const NEWS: &str = "news";
 const EVERYONE: &str = "all";
 
@@ -343,25 +346,33 @@ impl Etcd {
         Err(Error::Unreachable(problems.into_values().collect::<Vec<_>>().join("; ")))
     }
 
+    /// Reads these keys at one revision. A transaction takes at most [`OPERATIONS_MAX`].
+    fn get_each(&self, keys: Vec<String>) -> Result<Vec<Option<KeyValue>>, Error> {
+        // A large read takes longer, and costs more to repeat.
+        let hedge = HEDGE_READ * keys.len().min(5) as u32;
+        let gets: Vec<_> = keys.into_iter().map(|key| TxnOp::get(key, None)).collect();
+        let txn = Txn::new().and_then(gets);
+        let get_all = move |mut client: Client| {
+            let txn = txn.clone();
+            async move { client.txn(txn).await }
+        };
+        let replies = self.runtime.block_on(self.read_with(hedge, get_all))?.op_responses();
+        let found = replies.into_iter().map(|reply| match reply {
+            TxnOpResponse::Get(mut reply) => Ok(reply.take_kvs().pop()),
+            _ => Err(self.last_to_answer().failed("it has answered another request")),
+        });
+        found.collect()
+    }
+
     /// Each volume's entry, and the bytes that are stored for it. A forged entry has only the bytes.
     fn current_of(&self, volumes: &[VolumeId]) -> Batch<(Option<Placement>, Option<Vec<u8>>)> {
         let mut found = Vec::new();
         for volumes in volumes.chunks(OPERATIONS_MAX) {
-            let gets = volumes.iter().map(|it| TxnOp::get(self.key(VOLUMES, it.0), None));
-            let txn = Txn::new().and_then(gets.collect::<Vec<_>>());
-            let get_all = move |mut client: Client| {
-                let txn = txn.clone();
-                async move { client.txn(txn).await }
-            };
-            // A large read takes longer, and costs more to repeat.
-            let hedge = HEDGE_READ * volumes.len().min(5) as u32;
-            let reply = self.runtime.block_on(self.read_with(hedge, get_all))?;
+            let stored =
+                self.get_each(volumes.iter().map(|it| self.key(VOLUMES, it.0)).collect())?;
             let era = self.present_era()?;
-            found.extend(reply.op_responses().iter().map(|reply| {
-                let TxnOpResponse::Get(reply) = reply else {
-                    return Err(self.last_to_answer().failed("it has answered another request"));
-                };
-                let Some(stored) = reply.kvs().first() else { return Ok((None, None)) };
+            found.extend(stored.iter().map(|stored| {
+                let Some(stored) = stored else { return Ok((None, None)) };
                 let entry = self.decode(stored, era)?;
                 Ok((entry.and_then(Entry::placement), Some(stored.value().into())))
             }));
@@ -532,19 +543,12 @@ impl Map for Etcd {
         self.set_watermark(watermark);
     }
 
-    fn journal_positions(&self, node: NodeId) -> Result<Vec<JournalPosition>, Error> {
-        let stored = self.get(self.key(WATERMARKS, node.0).as_bytes(), &GetOptions::new())?;
-        let decode = |it: &KeyValue| watermark::decode_positions(it.value(), self.keys().as_ref());
-        Ok(stored.kvs().first().and_then(decode).unwrap_or_default())
+    fn journal_positions(&self, nodes: &[NodeId]) -> Result<Vec<StoredPositions>, Error> {
+        Ok(self.read_positions(nodes)?.into_iter().map(|(stored, _)| stored).collect())
     }
 
-    fn raise_watermark(
-        &self,
-        node: NodeId,
-        positions: &[JournalPosition],
-    ) -> Result<Option<Watermark>, Error> {
-        self.write_watermark(node, &watermark::encode_positions(positions, self.keys().as_ref()))
-            .map(Some)
+    fn raise_watermark(&self, node: NodeId, raise: &Raise<'_>) -> Result<Option<Watermark>, Error> {
+        self.replace_positions(node, raise).map(Some)
     }
 
     /// The first era is no exception: etcd may have been started empty, and filled by the nodes.
@@ -619,7 +623,9 @@ fn connect_options(settings: &EtcdSettings) -> Result<ConnectOptions, Error> {
         .with_connect_timeout(SILENCE_MAX)
         .with_keep_alive(KEEP_ALIVE.0, KEEP_ALIVE.1)
         .with_keep_alive_while_idle(false);
-    let trust = |ca| Ok(TlsOptions::new().ca_certificate(Certificate::from_pem(read("ca", ca)?)));
+    let trust = |ca| {
+        Ok::<_, Error>(TlsOptions::new().ca_certificate(Certificate::from_pem(read("ca", ca)?)))
+    };
     options = match (&settings.ca, &settings.certificate, &settings.key) {
         (None, None, None) => options,
         (Some(ca), None, None) => options.with_tls(trust(ca)?),
@@ -644,6 +650,7 @@ fn golden() {
     emberfs_golden::Golden::new("etcd")
         .text("tables", &tables)
         .text("watermarks", WATERMARKS)
+        .text("journals", JOURNALS)
         .bytes("separator of news", [swaps::SEPARATOR])
         .check();
 }

@@ -7,7 +7,7 @@
 
 #![forbid(unsafe_code)]
 
-mod checked_json;
+pub mod checked_json;
 mod embedded;
 mod etcd;
 mod format;
@@ -25,7 +25,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use emberfs_types::{ClusterId, JournalPosition, Member, NodeId, Placement, VolumeId};
+use emberfs_types::{ClusterId, Member, NodeId, Placement, StoredPositions, VolumeId};
 use serde::{Deserialize, Serialize};
 
 pub use embedded::Embedded;
@@ -83,6 +83,15 @@ pub enum Error {
     #[error("the map names another server as this node")]
     Superseded,
 }
+
+impl From<emberfs_replication::JournalBehind> for Error {
+    fn from(_: emberfs_replication::JournalBehind) -> Self {
+        Self::JournalBehind
+    }
+}
+
+/// Gives the positions that are to replace those which a watermark has.
+pub type Raise<'a> = dyn Fn(StoredPositions) -> Result<StoredPositions, Error> + 'a;
 
 /// The outcome of each request of a batch, in order, unless the batch has failed as a whole.
 pub type Batch<T> = Result<Vec<Result<T, Error>>, Error>;
@@ -204,17 +213,14 @@ pub trait Map: Send + Sync {
     /// From now on, takes the map for restored if it lacks the write that this watermark records.
     fn expect_watermark(&self, _: Watermark) {}
 
-    /// The positions of a node's journals, as of its last watermark.
-    fn journal_positions(&self, _: NodeId) -> Result<Vec<JournalPosition>, Error> {
-        Ok(Vec::new())
+    /// What each node's watermark says of its journals.
+    fn journal_positions(&self, nodes: &[NodeId]) -> Result<Vec<StoredPositions>, Error> {
+        Ok(vec![StoredPositions::default(); nodes.len()])
     }
 
-    /// Makes such a write, with these positions, and expects it from now on. `None` if the map is never restored by itself.
-    fn raise_watermark(
-        &self,
-        _: NodeId,
-        _: &[JournalPosition],
-    ) -> Result<Option<Watermark>, Error> {
+    /// Makes such a write, and expects it from now on. It fails if the watermark changes after it has been read.
+    /// `None` if the map is never restored by itself.
+    fn raise_watermark(&self, _: NodeId, _: &Raise<'_>) -> Result<Option<Watermark>, Error> {
         Ok(None)
     }
 

@@ -1,11 +1,12 @@
 //! The asynchronous interface to the map: an engine submits requests without waiting, and receives
 //! events.
 //!
-//! Every request gets exactly one answer within [`REQUEST_TIMEOUT`], even if the backend hangs.
+//! Every request about an entry gets exactly one answer within [`REQUEST_TIMEOUT`], even if the backend hangs.
 //! Requests run [in batches or concurrently](queue), because all the volumes of a dead node are claimed
 //! together. While the map is down, a request is retried until its time is up, so an engine that asks
 //! again at once after a failure does not spin.
 
+mod ages;
 mod queue;
 mod watcher;
 
@@ -15,12 +16,13 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use emberfs_types::{MapEvent, MapRequest, Member, NodeId, Placement, VolumeId};
+use emberfs_replication::JournalAge;
+use emberfs_types::{MapEvent, MapRequest, Member, NodeId, Placement, VolumeId, WatermarkQuery};
 use tracing::warn;
 
 use crate::watermark::WatermarkWriter;
 use crate::{Batch, Error, KnownEntries, Map, Swap};
-use queue::{Queue, Queued, RequestId, volume_of};
+use queue::{Queue, Queued, RequestId};
 
 /// How long a request may take before it is answered with [`MapEvent::Failed`].
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -50,6 +52,7 @@ pub struct Service {
     /// Has the alarm thread read the map.
     warm_ups: mpsc::SyncSender<()>,
     probes: mpsc::SyncSender<()>,
+    queries: mpsc::SyncSender<WatermarkQuery>,
     /// The last raising of the watermark, and until when to wait for it.
     stopping: Option<(mpsc::Receiver<()>, Instant)>,
 }
@@ -75,10 +78,10 @@ struct Shared {
     node: NodeId,
     known: KnownEntries,
     watermark: Option<WatermarkWriter>,
+    age: Option<Arc<JournalAge>>,
     scope: WatchScope,
     is_down: AtomicBool,
     is_superseded: AtomicBool,
-    is_journal_behind: AtomicBool,
     refuses_writes: AtomicBool,
     probes_answered: AtomicU64,
     requests: Mutex<Requests>,
@@ -128,6 +131,7 @@ impl Service {
         let (reread_sender, rereads) = mpsc::channel();
         let (revocation_sender, revocations) = mpsc::channel();
         let journal = known.journal_check.take();
+        let age = journal.as_ref().map(|it| Arc::clone(&it.age));
         let start_writer = |file| WatermarkWriter::start(Arc::clone(&map), node, file, journal);
         let watermark = known.watermark_file().map(start_writer).transpose()?;
         let shared = Arc::new(Shared {
@@ -135,10 +139,10 @@ impl Service {
             node,
             known,
             watermark,
+            age,
             scope: WatchScope::default(),
             is_down: AtomicBool::new(false),
             is_superseded: AtomicBool::new(false),
-            is_journal_behind: AtomicBool::new(false),
             refuses_writes: AtomicBool::new(false),
             probes_answered: AtomicU64::new(0),
             requests: Mutex::default(),
@@ -155,6 +159,7 @@ impl Service {
         }
         let (warm_ups, wanted) = mpsc::sync_channel(1);
         let (probes, asked) = mpsc::sync_channel(1);
+        let (queries, inbox) = mpsc::sync_channel(ages::QUERIES_MAX);
         let service = Self {
             started: Instant::now(),
             shared,
@@ -164,11 +169,13 @@ impl Service {
             revocations,
             warm_ups,
             probes,
+            queries,
             stopping: None,
         };
         service.spawn("map-watch", Shared::follow)?;
         service.spawn("map-alarm", move |shared| shared.watch_alarms(&wanted))?;
         service.spawn("map-probe", move |shared| shared.answer_probes(&asked))?;
+        service.spawn("map-ages", move |shared| shared.answer_queries(&inbox))?;
         service.spawn("map-timer", Shared::expire)?;
         service.spawn("map-removals", Shared::save_removals)?;
         service.shared.add_worker(&mut service.shared.lock())?;
@@ -208,10 +215,9 @@ impl Service {
         self.shared.is_superseded.load(Relaxed)
     }
 
-    /// Whether the node's watermark is ahead of its journal. Then nothing of the map is passed on, so no copy
-    /// takes part in anything, and the daemon must start again without its marks.
+    /// As [`JournalAge::is_behind`]. The daemon must then start again without its marks.
     pub fn is_journal_behind(&self) -> bool {
-        self.shared.is_journal_behind.load(Relaxed)
+        self.shared.age.as_ref().is_some_and(|age| age.is_behind())
     }
 
     /// Whether the map is down, or too slow for the node's start to wait for it.
@@ -258,7 +264,10 @@ impl Service {
 
     /// Hands in a request, without waiting.
     pub fn submit(&self, request: MapRequest) {
-        let volume = volume_of(&request);
+        if let MapRequest::Watermark(query) = request {
+            return self.queries.try_send(query).unwrap_or_default();
+        }
+        let volume = request.volume();
         let mut requests = self.shared.lock();
         if requests.pending.len() >= MAX_PENDING {
             drop(requests);
@@ -443,7 +452,7 @@ impl Shared {
             // Its entry has been deleted, or replaced by a forged one.
             Err(Error::NoVolume(volume)) if self.known.put_back(&*self.map, volume) => {}
             Err(error) if !queued.is_in_doubt => {
-                warn!(volume = %volume_of(&queued.request), "{error}");
+                warn!(volume = %queued.request.volume(), "{error}");
             }
             Err(_) => {}
         }
@@ -453,11 +462,11 @@ impl Shared {
     fn attempt(&self, batch: &[Queued]) -> Batch<MapEvent> {
         let swaps = batch.iter().filter_map(|it| match &it.request {
             MapRequest::Swap { old, new } => Some((&**old, &**new)),
-            MapRequest::Read(_) => None,
+            MapRequest::Read(_) | MapRequest::Watermark(_) => None,
         });
         let swaps: Vec<_> = swaps.collect();
         if swaps.is_empty() {
-            let volumes: Vec<_> = batch.iter().map(|it| volume_of(&it.request)).collect();
+            let volumes: Vec<_> = batch.iter().map(|it| it.request.volume()).collect();
             let found = self.map.read_each(&volumes)?.into_iter().zip(volumes);
             return Ok(found
                 .map(|(it, of)| it?.map(MapEvent::Read).ok_or(Error::NoVolume(of)))

@@ -5,25 +5,25 @@
 //! *watermark*. A map in which the key is older has lost a confirmed write. No restart or election of
 //! etcd can cause that, and nothing that others write or probe afterwards can hide it.
 //!
-//! The same holds the other way round. The key's value says how far the node's journal had been flushed, and a
-//! journal that ends before that has lost confirmed entries (R17). A journal that the value does not name
-//! proves nothing. The value names the last few, since a disk that was replaced may be put back.
+//! The same holds the other way round. The key's value says how far the node's journals had been flushed, and
+//! [`JournalAge`] judges by that whether the node has gone back (R17). Each raise is a compare-and-swap on what it has judged.
 //!
 //! A node raises its watermark after each listing, every [`RAISE_EVERY`], more often while its journal
 //! grows, and as it stops. A watermark that is old or lost only proves less.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use emberfs_types::{JournalPosition, NodeId};
+use emberfs_replication::JournalAge;
+use emberfs_types::{JournalPosition, NodeId, Version};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use crate::format::{self, Era};
-use crate::restore::{lock, read, write};
+use crate::restore::{read, write};
 use crate::{Error, Map, SealKeys, checked_json};
 
 /// That is four writes a second from 1,200 nodes.
@@ -33,7 +33,6 @@ const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// All nodes together write no more often, since etcd keeps each write until it is compacted.
 const CLUSTER_GAP: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_secs(30);
-const JOURNALS_MAX: usize = 4;
 
 /// A write that the map has confirmed to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,12 +44,11 @@ pub struct Watermark {
 
 /// What the watermark needs of the node's journal.
 pub struct JournalCheck {
-    /// Where the journal ended before any daemon that has not checked it wrote to it. `None` if it vouches for no copy.
-    pub start: Option<JournalPosition>,
-    /// The journal that this one has been made from, and so has outdated.
-    pub replaced: Option<u64>,
-    /// Gives the present position, unless that may not be stored. It is called only once `start` has passed.
-    pub position: Box<dyn FnMut() -> Option<JournalPosition> + Send + Sync>,
+    /// Its judge.
+    pub age: Arc<JournalAge>,
+    /// Gives the present position and the cluster version, unless the position may not be stored. It is called
+    /// only once the journal has passed.
+    pub position: Box<dyn FnMut() -> Option<(JournalPosition, Version)> + Send + Sync>,
 }
 
 /// The value of a watermark's key.
@@ -83,9 +81,6 @@ type Request = (usize, mpsc::Sender<()>);
 /// The thread that raises a node's watermark. It ends after this is dropped.
 pub(crate) struct WatermarkWriter {
     requests: mpsc::Sender<Request>,
-    start: Option<JournalPosition>,
-    /// What the map had when the journal was checked.
-    found: Arc<Mutex<Option<Vec<JournalPosition>>>>,
 }
 
 impl WatermarkWriter {
@@ -104,35 +99,9 @@ impl WatermarkWriter {
             Err(error) => warn!("cannot read {}: {error}", file.display()),
         }
         let (requests, inbox) = mpsc::channel();
-        let this = Self {
-            requests,
-            start: journal.as_ref().and_then(|it| it.start),
-            found: Arc::default(),
-        };
-        let found = Arc::clone(&this.found);
-        let serve = move || {
-            let Ok(first) = inbox.recv() else { return };
-            let found = lock(&found).clone().expect("the journal is checked before any raising");
-            Raiser { map, node, file, journal, found }.run(first, &inbox);
-        };
+        let serve = move || Raiser { map, node, file, journal }.run(&inbox);
         thread::Builder::new().name("map-watermark".into()).spawn(serve)?;
-        Ok(this)
-    }
-
-    /// Fails if the journal started behind its watermark. It must succeed before anything of the map is passed on.
-    pub fn check_journal(&self, map: &dyn Map, node: NodeId) -> Result<(), Error> {
-        if lock(&self.found).is_some() {
-            return Ok(());
-        }
-        let found = map.journal_positions(node)?;
-        let is_behind = |start: JournalPosition| {
-            found.iter().any(|it| it.journal == start.journal && it.address > start.address)
-        };
-        if self.start.is_some_and(is_behind) {
-            return Err(Error::JournalBehind);
-        }
-        *lock(&self.found) = Some(found);
-        Ok(())
+        Ok(Self { requests })
     }
 
     /// Raises the watermark soon, in a cluster of so many nodes. The receiver is disconnected once that has been tried.
@@ -148,50 +117,41 @@ struct Raiser {
     node: NodeId,
     file: PathBuf,
     journal: Option<JournalCheck>,
-    found: Vec<JournalPosition>,
 }
 
 impl Raiser {
-    fn run(mut self, first: Request, inbox: &mpsc::Receiver<Request>) {
-        let (mut request, mut look_every) = (Ok(first), LOOK_EVERY);
-        let (mut stored, mut due) = (Vec::new(), Instant::now());
+    fn run(mut self, inbox: &mpsc::Receiver<Request>) {
+        let (mut request, mut look_every) = (inbox.recv().map_err(Into::into), LOOK_EVERY);
+        let (mut stored, mut due) = (None, Instant::now());
         while !matches!(request, Err(RecvTimeoutError::Disconnected)) {
             if let Ok((nodes, _)) = request {
                 look_every = (CLUSTER_GAP * nodes as u32).clamp(LOOK_EVERY, RAISE_EVERY);
                 due = Instant::now();
             }
-            let positions = self.positions();
-            if positions != stored || Instant::now() >= due {
-                let pause = raise(&*self.map, self.node, &positions, &self.file);
-                (stored, due) = (positions, Instant::now() + pause);
+            let present = self.journal.as_mut().and_then(|it| (it.position)());
+            if present != stored || Instant::now() >= due {
+                // The service reports a map that is down, and the daemon a journal that is behind.
+                let is_raised = self.raise(present).is_ok();
+                stored = present.filter(|_| is_raised);
+                due = Instant::now() + if is_raised { RAISE_EVERY } else { RETRY_AFTER };
             }
             drop(request);
             request = inbox.recv_timeout(look_every.min(due - Instant::now()));
         }
     }
 
-    /// A daemon without its journal passes on what it has found.
-    fn positions(&mut self) -> Vec<JournalPosition> {
-        let Some((own, replaced)) =
-            self.journal.as_mut().and_then(|it| Some(((it.position)()?, it.replaced)))
-        else {
-            return self.found.clone();
+    /// Without a position, it passes on what it finds.
+    fn raise(&self, present: Option<(JournalPosition, Version)>) -> Result<(), Error> {
+        let raise = |stored| match self.journal.as_ref().zip(present) {
+            Some((it, (position, version))) => Ok(it.age.raise(position, version, &stored)?),
+            None => Ok(stored),
         };
-        let outdated = replaced.map(|journal| JournalPosition { journal, address: u64::MAX });
-        let is_other =
-            |it: &JournalPosition| it.journal != own.journal && Some(it.journal) != replaced;
-        let others = self.found.iter().copied().filter(is_other);
-        [own].into_iter().chain(outdated).chain(others).take(JOURNALS_MAX).collect()
+        let raised = self.map.raise_watermark(self.node, &raise)?;
+        if let Some(Err(error)) = raised.map(|watermark| write(&self.file, &watermark)) {
+            warn!("cannot write {}: {error}", self.file.display());
+        }
+        Ok(())
     }
-}
-
-/// Returns how long to wait before the next time. The service reports a map that is down.
-fn raise(map: &dyn Map, node: NodeId, positions: &[JournalPosition], file: &Path) -> Duration {
-    let Ok(raised) = map.raise_watermark(node, positions) else { return RETRY_AFTER };
-    if let Some(Err(error)) = raised.map(|watermark| write(file, &watermark)) {
-        warn!("cannot write {}: {error}", file.display());
-    }
-    RAISE_EVERY
 }
 
 #[test]

@@ -155,7 +155,7 @@ fn a_service_sends_a_nodes_claims_together() {
                     failures += 1;
                     claim(&entries[volume.0 as usize]);
                 }
-                MapEvent::Seen(_) => {}
+                MapEvent::Seen(_) | MapEvent::Watermark(..) => {}
             }
         }
         open.is_empty().then_some(())

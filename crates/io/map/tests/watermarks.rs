@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use emberfs_harness::{EtcdCluster, wait_for};
 use emberfs_map::{Error, EtcdSettings, KnownEntries, Location, Map, Service, Watermark};
-use emberfs_types::{ClusterId, Member, MemberState, NodeId, Placement, VolumeId};
+use emberfs_types::{
+    ClusterId, JournalPosition, Member, MemberState, NodeId, Placement, StoredPositions, VolumeId,
+};
 
 const NODE: NodeId = NodeId(1);
 
@@ -35,7 +37,7 @@ fn read(map: &dyn Map) -> Placement {
 }
 
 fn raise(map: &dyn Map) -> Option<Watermark> {
-    with_retries(|| map.raise_watermark(NODE, &[]))
+    with_retries(|| map.raise_watermark(NODE, &Ok))
 }
 
 fn confirm(map: &dyn Map) {
@@ -61,7 +63,7 @@ fn a_copy_of_etcds_disks_is_noticed_once_whatever_has_been_written_since() {
     for _ in 0..2 {
         etcd.restore(&copy).unwrap();
         let unaware = start(&etcd, None);
-        (0..20).for_each(|_| _ = with_retries(|| unaware.raise_watermark(NodeId(2), &[])));
+        (0..20).for_each(|_| _ = with_retries(|| unaware.raise_watermark(NodeId(2), &Ok)));
         let mut watch = with_retries(|| unaware.watch(Some(NodeId(2))));
         with_retries(|| watch.next(Duration::ZERO));
         assert!(!read(&*unaware).is_restored);
@@ -74,6 +76,39 @@ fn a_copy_of_etcds_disks_is_noticed_once_whatever_has_been_written_since() {
         assert!(!read(&*start(&etcd, watermark)).is_restored, "a late node begins another era");
         watermark = raise(&*aware);
     }
+}
+
+fn at(address: u64, has_own_key: bool) -> StoredPositions {
+    StoredPositions { journals: vec![JournalPosition { journal: 1, address }], has_own_key }
+}
+
+fn positions(map: &dyn Map) -> Vec<StoredPositions> {
+    with_retries(|| map.journal_positions(&[NodeId(9), NODE]))
+}
+
+/// Release 0.5 writes an empty value, and release 0.6 the position of its own journal. Neither knows the second key.
+#[test]
+fn an_image_that_boots_an_earlier_release_cannot_lower_the_watermark() {
+    let etcd = found();
+    let map = start(&etcd, None);
+    with_retries(|| map.raise_watermark(NODE, &|_| Ok(at(20, true))));
+    for written in [StoredPositions::default(), at(10, false)] {
+        with_retries(|| start(&etcd, None).raise_watermark(NODE, &|_| Ok(written.clone())));
+        assert_eq!(positions(&*map), [StoredPositions::default(), at(20, true)]);
+    }
+}
+
+#[test]
+fn a_raise_fails_if_the_watermark_has_changed_since_it_was_judged() {
+    let etcd = found();
+    let (slow, other) = (start(&etcd, None), start(&etcd, None));
+    let overtaken = |_| {
+        with_retries(|| other.raise_watermark(NODE, &|_| Ok(at(20, false))));
+        Ok(at(10, false))
+    };
+    let is_refused = || matches!(slow.raise_watermark(NODE, &overtaken), Err(Error::NoHistory));
+    wait_for("a refusal", || is_refused().then_some(())).unwrap();
+    assert_eq!(positions(&*slow)[1], at(20, false));
 }
 
 /// A way to the first member, on which `before` runs ahead of each request that names `key`.

@@ -82,7 +82,7 @@ fn the_map_works_and_a_client_without_a_watermark_notices_a_lower_term_or_a_new_
         (0..EtcdCluster::MEMBERS).for_each(|member| etcd.restart(member).unwrap());
         assert_eq!(read(), root);
     }
-    wait_for("the map", || map.raise_watermark(NodeId(1), &[]).ok()).unwrap();
+    wait_for("the map", || map.raise_watermark(NodeId(1), &Ok).ok()).unwrap();
     let old = etcd.save_snapshot().unwrap();
     for (snapshot, flags) in [(old, &[][..]), (young, &["--initial-cluster-token=new"])] {
         etcd.restore_snapshot_with(&snapshot, flags).unwrap();

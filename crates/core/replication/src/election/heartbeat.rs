@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use emberfs_types::{Epoch, Incarnation, Instant, LeaseTerm, NodeId, TIMING, VolumeId};
 
+use crate::age::witness::{JournalReport, Testimony};
 use crate::commit::primary::Leading;
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
@@ -34,6 +35,10 @@ const ECHO_AGE_MAX: Duration = Duration::from_secs(2);
 pub(crate) struct Link {
     pub incarnation: Option<Incarnation>,
     pub history: Incarnations,
+    /// What the peer has last said of its journal, in any incarnation.
+    pub testimony: Option<Testimony>,
+    /// What this node has last told the peer of its own, and when.
+    pub reported: Option<(JournalReport, Instant)>,
     /// When this incarnation of the peer was first heard from, and when last.
     pub met: Instant,
     pub heard: Option<Instant>,

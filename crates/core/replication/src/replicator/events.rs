@@ -135,6 +135,7 @@ impl<J: Journal> Replicator<J> {
                 entry.volume
             }
             MapEvent::Failed(volume) => *volume,
+            MapEvent::Watermark(query, _) => query.volume,
         };
         if let Some(copy) = self.copies.mark_dirty(volume) {
             copy.handle_map(&mut self.cx, event);

@@ -20,7 +20,13 @@ impl<J: Journal> Replicator<J> {
     /// Takes a message from another node.
     pub fn handle_message(&mut self, now: Instant, from: NodeId, message: Message) {
         self.cx.set_time(now);
-        if self.is_absent || self.cx.is_barred_from(from) || !self.is_named(from, message.from) {
+        if self.is_absent || self.cx.totals.is_journal_behind() || self.cx.is_barred_from(from) {
+            return;
+        }
+        let cx: &mut Cx<'_> = &mut self.cx;
+        if let Body::Journal(report) = message.body {
+            return cx.handle_journal_report(from, message.from, report);
+        } else if !self.is_named(from, message.from) {
             return;
         }
         let link = self.cx.links.entry(from).or_default();
@@ -68,6 +74,8 @@ impl<J: Journal> Replicator<J> {
                 self.advance_all();
             }
             Body::Overslept => self.sweep.extend(self.cx.now),
+            Body::Journal(_) => unreachable!("it is taken from any incarnation"),
+            Body::Reminder(testimony) => Cx::handle_reminder(&self.cx, testimony),
             Body::Stopping => {
                 if !std::mem::replace(&mut self.cx.links.entry(from).or_default().is_stopping, true)
                 {
@@ -90,8 +98,8 @@ impl<J: Journal> Replicator<J> {
     /// Forgets all that a peer's last incarnation has said.
     fn reset_link(&mut self, peer: NodeId, incarnation: Option<Incarnation>) {
         let (met, link) = (self.cx.now, self.cx.links.entry(peer).or_default());
-        let history = std::mem::take(&mut link.history);
-        *link = Link { incarnation, history, met, is_urgent: true, ..Link::default() };
+        let (history, testimony) = (std::mem::take(&mut link.history), link.testimony);
+        *link = Link { incarnation, history, testimony, met, is_urgent: true, ..Link::default() };
         for copy in self.copies.all.values_mut() {
             copy.handle_restart(&mut self.cx, peer);
         }
@@ -205,7 +213,7 @@ impl<J: Journal> Replicator<J> {
             return;
         }
         self.cx.sample_disk();
-        let health = self.cx.health();
+        let (health, report) = (self.cx.health(), Cx::journal_report(&self.cx));
         if is_due {
             // All of a node's shards beat at the same instants, so that their heartbeats share packets.
             let interval = self.sweep.heartbeat_interval(now).as_nanos() as u64;
@@ -236,6 +244,9 @@ impl<J: Journal> Replicator<J> {
             let sent = self.confirmations.stamp(now);
             let heartbeat = Heartbeat { sent, echo, leads, health };
             self.cx.send_body(node, Body::heartbeat(heartbeat, self.cx.lease_term));
+            if let Some(report) = report {
+                Cx::report_journal(&mut self.cx, node, report);
+            }
         }
     }
 

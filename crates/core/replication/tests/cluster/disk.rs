@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use emberfs_types::{
     Block, CaughtUp, Chunk, Damage, DamageReport, ExportId, Index, InodeId, Journal, JournalCopy,
-    JournalEntry, JournalFull, JournalMark, Patch, Position, Record, ResumePoint, Staged,
-    StoreEvent, StoreJob, StoredCopy, VolumeId, Wanted,
+    JournalEntry, JournalFull, JournalMark, JournalPosition, Patch, Position, Record, ResumePoint,
+    Staged, StoreEvent, StoreJob, StoredCopy, VolumeId, Wanted,
 };
 
 const OVERHEAD: usize = 64;
@@ -16,6 +16,11 @@ const BATCHES_PER_STEP: usize = 4;
 
 #[derive(Clone, Default)]
 pub struct FakeJournal {
+    /// Its id, and how many entries it has flushed.
+    pub id: u64,
+    address: u64,
+    /// Whether the node tells its peers of that.
+    pub is_reported: bool,
     capacity: usize,
     /// While this is set it has no room, as if other volumes' records could not be released.
     pub is_jammed: bool,
@@ -43,12 +48,17 @@ impl FakeJournal {
         Self { capacity, leftovers, ..Self::default() }
     }
 
+    pub fn position(&self) -> JournalPosition {
+        JournalPosition { journal: self.id, address: self.address }
+    }
+
     pub fn unflushed(&self) -> usize {
         self.pending.len()
     }
 
     pub fn flush(&mut self, mark: JournalMark) {
         let count = self.pending.len() - (self.written.0 - mark.0) as usize;
+        self.address += count as u64;
         for (volume, entry) in self.pending.drain(..count) {
             let copy = self.durable.entry(volume).or_default();
             let mut keep = |last: u64| {
@@ -118,6 +128,10 @@ impl Journal for FakeJournal {
     fn note_caught_up(&mut self, volume: VolumeId, caught_up: Option<CaughtUp>) {
         self.caught_up.remove(&volume);
         self.caught_up.extend(caught_up.map(|it| (volume, it)));
+    }
+
+    fn flushed_position(&self) -> Option<JournalPosition> {
+        self.is_reported.then(|| self.position())
     }
 
     fn fill(&self) -> f64 {

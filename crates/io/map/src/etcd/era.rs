@@ -108,7 +108,13 @@ impl Etcd {
     }
 
     /// Also brings the stamp's term up to date. A look does not, since a takeover may be waiting for it.
-    pub(super) fn write_watermark(&self, node: NodeId, value: &[u8]) -> Result<Watermark, Error> {
+    /// The `writes` must include the watermark's key, and are made only if that still has this `revision`.
+    pub(super) fn write_watermark(
+        &self,
+        node: NodeId,
+        revision: i64,
+        writes: Vec<TxnOp>,
+    ) -> Result<Watermark, Error> {
         let (Stamp { era, term, .. }, look) = self.current_stamp()?;
         if look.term > term {
             self.stamp(era, &look)?;
@@ -117,7 +123,8 @@ impl Etcd {
         let last = self.past().watermark.filter(|it| it.era == era).map_or(0, |it| it.revision);
         let key = self.key(WATERMARKS, node.0);
         let is_kept = Compare::mod_revision(key.clone(), CompareOp::Greater, last - 1);
-        let txn = Txn::new().when([is_kept]).and_then(puts([key], value));
+        let unchanged = Compare::mod_revision(key, CompareOp::Equal, revision);
+        let txn = Txn::new().when([is_kept, unchanged]).and_then(writes);
         let reply = self.call(async |mut client| client.txn(txn).await)?;
         let header = reply.header().filter(|_| reply.succeeded()).ok_or(Error::NoHistory)?;
         let watermark = Watermark { node, era, revision: header.revision() };

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use emberfs_types::{MapRequest, Placement, VolumeId};
+use emberfs_types::{MapRequest, Placement};
 
 const BATCH_MAX: usize = 64;
 /// How many single reads may be under way. A starting node reads the entry of every copy that it holds.
@@ -50,8 +50,7 @@ impl Lane {
 
     fn take(&mut self) -> Vec<Queued> {
         let mut volumes = BTreeSet::new();
-        let newest =
-            self.waiting.values().rev().filter(|it| volumes.insert(volume_of(&it.request)));
+        let newest = self.waiting.values().rev().filter(|it| volumes.insert(it.request.volume()));
         let count = if self.takes_batches { BATCH_MAX } else { 1 };
         let ids: Vec<_> = newest.take(count).map(|it| it.id).collect();
         self.under_way += 1;
@@ -66,7 +65,7 @@ impl Queue {
 
     fn lane(&mut self, request: &MapRequest) -> &mut Lane {
         match request {
-            MapRequest::Read(_) => &mut self.reads,
+            MapRequest::Read(_) | MapRequest::Watermark(_) => &mut self.reads,
             MapRequest::Swap { .. } => &mut self.swaps,
         }
     }
@@ -118,12 +117,5 @@ impl Queue {
 
     pub fn end(&mut self, kind: &MapRequest) {
         self.lane(kind).under_way -= 1;
-    }
-}
-
-pub(super) fn volume_of(request: &MapRequest) -> VolumeId {
-    match request {
-        MapRequest::Read(volume) => *volume,
-        MapRequest::Swap { old, .. } => old.volume,
     }
 }

@@ -27,7 +27,6 @@ impl Shared {
             let Err(error) = self.relay_news(&mut watch) else { continue };
             if matches!(error, Error::Superseded | Error::JournalBehind) {
                 self.is_superseded.store(matches!(error, Error::Superseded), Relaxed);
-                self.is_journal_behind.store(matches!(error, Error::JournalBehind), Relaxed);
                 return (self.wake)();
             }
             if !self.is_down.swap(true, Relaxed) {
@@ -46,7 +45,8 @@ impl Shared {
             *last = None;
         }
         let watch = match last {
-            Some(resumed) => resumed,
+            // A machine that has gone back has lost its connections.
+            Some(resumed) => self.check_age().map(|()| resumed)?,
             None => last.insert(self.list((!watches_all).then_some(self.node))?),
         };
         self.keep_tenure(watch.as_ref())?;
@@ -121,7 +121,7 @@ impl Shared {
     /// Starts a watch, and passes on its listing. That comes in pages, and is never whole in memory.
     fn list(&self, node: Option<NodeId>) -> Result<Box<dyn Watch>, Error> {
         let mut watch = self.map.watch(node)?;
-        self.watermark.iter().try_for_each(|it| it.check_journal(&*self.map, self.node))?;
+        self.check_age()?;
         self.known.settle_unchecked(&*self.map, self.node)?;
         let mut gaps = self.known.gaps();
         loop {

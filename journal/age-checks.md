@@ -1,0 +1,55 @@
+# Checking a node's age in every election, and having its peers remember it (DK7, U5)
+
+> - **Problem.** A journal was [compared with its watermark](journal-watermarks.md) once, as its daemon started. A machine that is reverted with its memory does not start.
+> - **Options.** What to compare, when, who reads etcd, and where else the evidence can lie.
+> - **Decision.** One pure judge, `JournalAge`, compares the watermark with what the daemon accounts for. No copy votes or wins without it. Peers remember each other's positions.
+
+## What to compare
+
+| option | why not |
+| --- | --- |
+| The journal's present end | A reverted primary goes on appending, and passes its watermark within seconds. |
+| The watermark's revision | A write whose answer was lost looks the same. |
+| **The last position that this daemon has offered, or found at its start** | Anything beyond it was stored in a life that the daemon has forgotten, however its journal has grown. |
+
+The position is taken before the watermark is read, and the raise is a compare-and-swap. So a revert between any two steps is either seen or harmless.
+
+## When
+
+| option | result in the replication tests |
+| --- | --- |
+| After a pause | Not tried. A real revert sets the clock back too, so nothing shows it. |
+| Once the epoch is claimed | The strictest. But a slow etcd then delays an election twice, and it times out. With etcd 0.9 s away, writes stopped for 3.06 s, where the test allows 1.5 s. |
+| Once, as the pre-votes agree | That passed, but a second election in the same outage was as slow as before. |
+| **Whenever the pre-votes agree and no election is under way, for the next epoch** | Every takeover test passes unchanged. |
+
+An early check could be stale in one way. The snapshot is taken during a takeover whose claim never lands, and after the revert that takeover goes on. The check is therefore dropped when the primary returns.
+
+A voter did not need etcd before, and takeovers beside a partial cut rely on that. So a copy that has no answer after 200 ms asks its peers to read for it. Release 0.6 cannot, so before version 6 a failed read lets the copy vote.
+We also thought of having the candidate read every voter's watermark. That needs version 6 for any protection, and a second path for a claim that is made for another copy.
+
+A primary and its replica that go back to the same moment hold no election. Only a read for each call could stop them at once. They are checked when their watch resumes, every 10 s, and by their peers.
+
+## Peers as witnesses
+
+We had argued that only a third machine in each `fsync` could shorten the watermark's interval. That holds only for an interval of zero.
+A heartbeat is now followed by the journal's position, if that has changed or 0.5 s have passed. A peer keeps the last in memory, through the sender's restarts, and sends it back if it later hears of less.
+The node judges for itself, so a late message raises no alarm. This cannot help if every peer restarts too, which is what remains of U5 and S9r.
+
+It has a price. Two disks that go back by a second now need `accept-loss` even if the third copy has everything, as they did after 10 s. A node cannot know what its missing entries were.
+
+## Not failing open
+
+| hole | now |
+| --- | --- |
+| An earlier release overwrites the watermark (DK1). | The positions are also under a key that only version 6 has. A disk that has not recorded version 6 is behind that key, whatever the old release has appended. |
+| The watermark named four journals (DK4). | It names 64, and a full one takes any other for behind. Taking every unknown journal for behind would cost all marks if etcd were restored to before a change of `journal_mb`. |
+| The note of an unchecked start is damaged (DK5), unwritable, or missed by a crash. | It has a checksum and a fixed length, and every run writes it. Damage counts as behind. Without the last run's note, the watermark must name the journal. |
+| A restart proof skipped the check. | A snapshot has the proof too, so a reload is checked like any start. |
+| A new `log_dir` left the old journal valid. | It outdates all other journals, as a new `journal_mb` does. |
+| A failed raise was repeated only after 30 s. | It is repeated at the next look. |
+
+## Cost
+
+A node in an election has one more read under way in etcd, for all its volumes. Every node makes one more small read every 10 s, and one for each raise. A raise stores its value twice.
+Each heartbeat of a busy node is followed by a message of about 50 bytes. A reload flushes the note twice. None of this has been measured in a large fleet.
