@@ -5,7 +5,7 @@
 # make deb       the Debian packages emberfs and emberfs-lab, in target/debian
 # make planted   target/planted/emberfs, in which EMBERFS_PLANT=BUG switches a bug on
 # make next      target/next/debug, a stand-in for the next release, to test upgrades with
-# make last-release   .tools/release-0.5, built from the git history, to test upgrades with
+# make last-release   .tools/release-0.6 and release-0.5, from the git history, to test upgrades and old backups with
 # make golden    write the golden bytes and the kept data directory of an unreleased protocol version
 #
 # scripts/quick builds without link-time optimization, and runs a selection of the tests on real clusters.
@@ -101,7 +101,8 @@ next: rocksdb
 		--features emberfs-system/next-version
 
 last-release: rocksdb
-	@$(BEHIND) scripts/build-last-release
+	@$(BEHIND) scripts/build-release 0.6
+	@$(BEHIND) scripts/build-release 0.5
 
 golden: rocksdb
 	scripts/quick

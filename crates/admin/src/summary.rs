@@ -24,10 +24,10 @@ pub struct Summary {
     pub protocol: Protocol,
     /// The free space on its disk, in bytes.
     pub available_bytes: u64,
-    /// The size of its disk, with the slow disks that take new contents. Release 0.5 leaves it out.
+    /// The size of its disk, with the slow disks that take new contents. Version 5.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_bytes: Option<u64>,
-    /// The calls to the volumes that it serves. Release 0.5 leaves them out.
+    /// The calls to the volumes that it serves. Version 5.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub traffic: BTreeMap<VolumeId, Traffic>,
     /// Whether its disk is too full for new data.
@@ -43,7 +43,7 @@ pub struct Summary {
     pub keys: Option<emberfs_net::KeyStatus>,
     /// The fingerprints of the keys that it has read from `seal.key`.
     pub seal_keys: Vec<String>,
-    /// Its fail-stop programs and lock files. Release 0.5 leaves some out.
+    /// Its fail-stop programs and lock files.
     pub protections: Option<Protections>,
     /// All of them.
     pub whole_protections: Option<Protections>,

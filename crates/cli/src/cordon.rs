@@ -7,23 +7,16 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use emberfs_placement::Fleet;
-use emberfs_types::{Member, MemberState, NodeId, Placement, Version};
+use emberfs_types::{Member, MemberState, NodeId, Placement};
 
 use crate::cluster::{Cluster, store_member, wait_for};
 use crate::print;
-use crate::survey::Survey;
 
 pub fn cordon(mount: &Path, node: NodeId, is_dry_run: bool) -> Result<()> {
     let cluster = Cluster::behind(mount)?;
     let members = cluster.members()?;
     let member = find(&members, node)?;
     ensure!(!member.is_client, "node {node} is a client, which leads no volume");
-    let survey = Survey::take(&cluster.config, &members)?;
-    ensure!(
-        survey.answers().any(|(_, it)| it.protocol.in_use >= Version::V5),
-        "a cordon needs protocol version {}; upgrade every node, and run `emberfs finalize`",
-        Version::V5
-    );
     let fleet = Fleet::new(&members);
     let led = led_by(&cluster, node)?;
     let has_successor =

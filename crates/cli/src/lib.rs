@@ -173,7 +173,7 @@ enum Command {
     /// The default is 3 s. With a shorter term, a shorter pause of a server or its network causes a
     /// takeover, and fences the programs that hold locks there. The term may be changed at any time.
     LeaseTerm(lease_term::LeaseTermCommand),
-    /// Take a stopped cluster from before protocol version 4 to this release
+    /// Take a stopped cluster from before protocol version 5 to this release
     ///
     /// Stop the mail software and every node, and install this release everywhere. Run `emberfs
     /// migrate --dir DIR` on the administrator's machine. Then copy DIR/migration.json to each server,

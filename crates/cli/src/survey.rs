@@ -45,12 +45,6 @@ impl Survey {
         Self::take_as(querier, members)
     }
 
-    /// Asks from the administrator's machine, in a cluster without TLS.
-    pub fn take_in_plain(issuer: &Issuer, members: &[Member]) -> Result<Self> {
-        let cluster = ClusterId::qualify(&issuer.spec.cluster, issuer.spec.cluster_id);
-        Self::take_as(Querier { tls: None, ..issuer.authority.querier(&cluster)? }, members)
-    }
-
     pub fn take_as(querier: Querier, members: &[Member]) -> Result<Self> {
         let limit = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;

@@ -71,7 +71,7 @@ pub enum Error {
     NodeUnmigrated(PathBuf),
     #[error(
         "{} is at protocol version {version}, which this release does not run. Nothing has been changed. \
-         Run `emberfs finalize` under release 0.5, or stop every node and run `emberfs migrate` on each server",
+         Run `emberfs finalize` under release 0.6, or stop every node and run `emberfs migrate` on each server",
         dir.display()
     )]
     Retired { dir: PathBuf, version: emberfs_types::Version },

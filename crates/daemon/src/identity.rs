@@ -392,7 +392,7 @@ pub mod tests {
 
     #[test]
     fn a_first_version_that_was_added_by_hand_does_not_stand_in_for_an_id() {
-        let with = |id| Config { first_version: Some(Version::V4), ..config("data".as_ref(), id) };
+        let with = |id| Config { first_version: Some(Version::V5), ..config("data".as_ref(), id) };
         assert!(matches!(expect_id(&with(None)), Err(Error::Unmigrated(_))));
         expect_id(&with(Some(1))).unwrap();
     }

@@ -11,7 +11,7 @@ Right: `sendfile` then gives each file's contents, and `FIONREAD` and any mappin
 | guests | the nodes do not trust their clocks |
 | mappings | the files are also mapped |
 | reload | node 4's daemon is reloaded while it is cut off |
-| finalize | the cluster reaches version 5 just before the takeover |
+| finalize | the cluster is finalized just before the takeover |
 | accept-loss | the changes are made first, and are then lost with two copies; the old descriptors must fail, and new ones be right |
 """
 

@@ -21,8 +21,8 @@ def case():
     cluster.enroll(4, "--address 127.0.0.1:7404")
     cluster.start(4), cluster.wait_healthy()
     if "idle" in sys.argv[3:]:
-        has_learned = eventually(lambda: "version = 4" not in open("data4/identity.toml").read(), 20)
-        return [] if has_learned else ["node 4 stays at version 4"]
+        has_learned = eventually(lambda: "version = 5" not in open("data4/identity.toml").read(), 20)
+        return [] if has_learned else ["node 4 stays at version 5"]
     code, _ = run("emberfs volume remove --destroy-files m4/a", limit=30, show=True)
     time.sleep(5)
     faults = [f"the command gave {code}"] if code else []

@@ -21,11 +21,21 @@ pub static EMBERFS: LazyLock<&str> = LazyLock::new(|| {
 /// The path of the last release's `emberfs` command. It is in the directory that `EMBERFS_OLD` names, or else
 /// where `make last-release` puts it.
 pub static LAST_RELEASE: LazyLock<&str> = LazyLock::new(|| {
-    let built = || concat!(env!("CARGO_MANIFEST_DIR"), "/../../.tools/release-0.5").into();
-    let command = env::var_os("EMBERFS_OLD").map_or_else(built, PathBuf::from).join("emberfs");
+    release_in(env::var_os("EMBERFS_OLD").map_or_else(|| tools().join("release-0.6"), PathBuf::from))
+});
+
+/// The same for release 0.5, which is the last that can write the backups of protocol version 2.
+pub static RELEASE_0_5: LazyLock<&str> = LazyLock::new(|| release_in(tools().join("release-0.5")));
+
+fn tools() -> PathBuf {
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../.tools").into()
+}
+
+fn release_in(mut command: PathBuf) -> &'static str {
+    command.push("emberfs");
     assert!(command.exists(), "{} is missing: `make last-release` builds it", command.display());
     command.into_os_string().into_string().unwrap().leak()
-});
+}
 
 /// Runs the calling test again under the library, and returns whether this is that run. Only there can a
 /// change return before it is committed.

@@ -10,7 +10,7 @@ use clap::Args;
 use emberfs_admin::backup::{Message, Order, Report, Stage};
 use emberfs_admin::{self as admin, Config, Request, Response};
 use emberfs_backup::{Access, Checked, Error, Repository, Summary, in_run};
-use emberfs_types::{AdminOp, FileId, Placement, TrashOp, Version};
+use emberfs_types::{AdminOp, FileId, Placement, TrashOp};
 use serde_json::{Value, json};
 
 use super::{Location, Ownership, checked_json, time};
@@ -74,10 +74,6 @@ impl Options {
         let access = is_explicit.then(|| location.access(Some(&self.paths[0]))).transpose()?;
         access.iter().try_for_each(Access::expect_self_contained)?;
         let repository = access.as_ref().map(Repository::open).transpose()?;
-        ensure!(
-            !self.quick || status::ask(&self.paths[0])?.protocol.in_use >= Version::V5,
-            "--quick needs protocol version 5. Finish the upgrade with `emberfs finalize`"
-        );
         let request = if self.quick { Message::RequestQuick } else { Message::Request };
         let (mut waiting, run) = (VecDeque::new(), rand::random());
         for (volume, path) in self.volumes()?.into_values() {

@@ -8,7 +8,6 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use emberfs_admin::summary::Summary;
 use emberfs_map::{Location, SealKey, SealKeys};
-use emberfs_types::Version;
 
 use super::{COPY_AND_RELOAD, Issuer, conclude, summaries};
 use crate::cluster::with_retries;
@@ -23,9 +22,7 @@ pub fn rotate(issuer: &Issuer) -> Result<()> {
         "a rotation of seal.key is under way; `emberfs keys check` says what remains to be done"
     );
     expect_of_all(issuer, "are not ready for a rotation", |summary| {
-        let is_unfinished = summary.protocol.in_use < Version::V5;
-        let upgrade = "is in an unfinished upgrade. Finish it with `emberfs finalize`";
-        is_unfinished.then(|| upgrade.into()).or_else(|| problem(issuer, &keys, summary))
+        problem(issuer, &keys, summary)
     })?;
     write(issuer, &keys.with(SealKey(rand::random())))?;
     print("seal.key has a new key, and the old one is still valid.");
@@ -63,7 +60,7 @@ pub fn check(issuer: &Issuer) -> Result<()> {
     Ok(())
 }
 
-/// A node that has already dropped the old key is never told to take it back. Release 0.5 reports no keys.
+/// A node that has already dropped the old key is never told to take it back.
 fn problem(issuer: &Issuer, keys: &SealKeys, summary: &Summary) -> Option<String> {
     (!keys.fingerprints().ends_with(&summary.seal_keys)).then(|| {
         let file = issuer.file(SEAL_KEY_FILE);

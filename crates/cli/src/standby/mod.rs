@@ -17,7 +17,7 @@ use anyhow::{Result, ensure};
 use clap::Subcommand;
 use emberfs_admin as admin;
 use emberfs_admin::standby::Notes;
-use emberfs_types::{Errno, Version, VolumeId};
+use emberfs_types::VolumeId;
 
 use crate::cluster::Cluster;
 use entry::Entry;
@@ -59,12 +59,6 @@ fn is_on(cluster: &Cluster, volume: VolumeId) -> Result<bool> {
         Ok(entry) => return Ok(entry.is_on),
         Err(error) => error,
     };
-    let status = crate::status::ask(&cluster.config.mount);
-    if error.downcast_ref() == Some(&Errno::ENOSYS)
-        || status.is_ok_and(|it| it.protocol.in_use < Version::V5)
-    {
-        return Ok(false);
-    }
     ensure!(
         volume != VolumeId::ROOT,
         "cannot tell whether this cluster is a standby, since the root volume does not answer ({error:#}). See \

@@ -138,7 +138,7 @@ impl<A: SharedArea> Transaction<'_, A> {
         }
         let kept = [count(0..range.start)?, count(range.end..file.inode.size)?];
         let is_exact = kept.iter().all(|it| it.at_least == it.at_most);
-        let may_recount = self.volume.may_recount && self.volume.recounts.can_add(file.id);
+        let may_recount = self.volume.recounts.can_add(file.id);
         if has_quota && !is_exact && may_recount {
             self.push(Change::put_meta(MetaKey::Recount(file.id), &()));
         }

@@ -58,8 +58,6 @@ pub struct Volume {
     /// As in [`MetaKey::Mended`].
     mended: Option<emberfs_types::Epoch>,
     pub(crate) recounts: crate::recount::Recounts,
-    /// Whether the cluster version has [`MetaKey::Recount`].
-    pub(crate) may_recount: bool,
 }
 
 impl Volume {
@@ -95,7 +93,6 @@ impl Volume {
             erasures: BTreeMap::new(),
             mended: None,
             recounts: crate::recount::Recounts::default(),
-            may_recount: false,
         };
         let mut metadata: BTreeMap<_, _> = metadata.into_iter().collect();
         for (&key, value) in &metadata {
@@ -119,11 +116,6 @@ impl Volume {
             volume.last_junction = volume.applied;
         }
         Ok((volume, metadata))
-    }
-
-    /// Lets later plans store what this cluster version allows.
-    pub fn note_version(&mut self, version: emberfs_types::Version) {
-        self.may_recount = version >= emberfs_types::Version::V5;
     }
 
     /// Notes the epochs that began with an accepted loss, so that no lost file's number is used again.

@@ -13,7 +13,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use emberfs_types::{HEARTBEAT_INTERVAL, Instant, NodeId, Version};
+use emberfs_types::{HEARTBEAT_INTERVAL, Instant, NodeId};
 
 use crate::commit::primary::Leading;
 use crate::commit::ship::Peer;
@@ -201,7 +201,7 @@ impl Cx<'_> {
                 needs_probation |= is_led;
             }
         }
-        if witnesses.is_empty() || self.version < Version::V5 {
+        if witnesses.is_empty() {
             return;
         }
         if needs_probation {

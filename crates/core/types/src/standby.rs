@@ -29,7 +29,7 @@ impl std::fmt::Debug for Standby {
     }
 }
 
-/// The arguments of [`AdminOp::Standby`](crate::AdminOp::Standby). Before version 5 each fails with `ENOSYS`.
+/// The arguments of [`AdminOp::Standby`](crate::AdminOp::Standby).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StandbyOp {
     /// Gives [`Reply::Standby`](crate::Reply::Standby).

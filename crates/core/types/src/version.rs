@@ -19,7 +19,7 @@ impl Version {
     /// The oldest version whose stored data and backups this build reads.
     pub const OLDEST_READABLE: Self = Self(1);
     /// The oldest cluster version at which this build can run.
-    pub const OLDEST_RUNNABLE: Self = Self::V4;
+    pub const OLDEST_RUNNABLE: Self = Self::V5;
     /// The version of release 0.3.
     pub const V2: Self = Self(2);
     /// The version of release 0.4.

@@ -31,7 +31,7 @@ use std::{io, thread};
 use emberfs_admin::backup::{Message, Order, Report, Settings, Stage, Status};
 use emberfs_admin::{self as admin, Config, Request, Response};
 use emberfs_rocks::Snapshots;
-use emberfs_types::{AdminOp, FileId, NodeId, Placement, Standby, TrashOp, Version, VolumeId};
+use emberfs_types::{AdminOp, FileId, NodeId, Placement, Standby, TrashOp, VolumeId};
 
 use state::State;
 use upkeep::Queue;
@@ -66,11 +66,6 @@ impl Context {
     fn tell_trash(&self, volume: VolumeId, op: TrashOp) {
         let request = Request::VolumeAdmin(FileId::root_of(volume), AdminOp::Trash(op));
         _ = admin::ask_at(&self.config.runtime_dir(), &request);
-    }
-
-    /// Whether release 0.5 can no longer run. It has no check, and knows neither holds nor which backups have been checked.
-    fn is_finalized(&self) -> bool {
-        self.node_status().is_some_and(|status| status.protocol.in_use >= Version::V5)
     }
 
     /// A volume's part in a standby, as far as this node's copy has digested it.

@@ -59,10 +59,8 @@ pub fn check(context: &Context, settings: &Settings) {
         let Ok(Some(Turn { latest: Latest { id, node, checked }, has_read })) = turn else {
             continue;
         };
-        if context.is_finalized() {
-            for &copy in &placement.copies {
-                context.send(copy, Message::Checked(*volume, settings.repo.clone(), id, checked));
-            }
+        for &copy in &placement.copies {
+            context.send(copy, Message::Checked(*volume, settings.repo.clone(), id, checked));
         }
         if has_read && node == context.config.node {
             context.to_check.add(placement);

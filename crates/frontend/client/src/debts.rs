@@ -86,8 +86,7 @@ impl Process {
     /// Whether the present call may leave a debt.
     pub fn may_defer(&self, connection: &Connection) -> bool {
         Pid::from_raw(DEFERS_FOR.load(Relaxed)).is_some_and(|pid| {
-            connection.version >= Version::V5
-                && !settings::may_change_unseen()
+            !settings::may_change_unseen()
                 && !self.has_threads.load(SeqCst)
                 && !self.has_private_descriptors.load(SeqCst)
                 && !self.debt.has_stopped.load(SeqCst)
@@ -159,7 +158,7 @@ impl Process {
 
 /// Comes before each request. Gives the process if it may defer, and must [take](Process::take_debt) a debt from the reply.
 pub fn state_terms(connection: &Connection) -> Option<&'static Process> {
-    if CALLER_COMMITS.load(Relaxed) && connection.version >= Version::V5 && !has_debt() {
+    if CALLER_COMMITS.load(Relaxed) && !has_debt() {
         connection.sender.set_terms(Terms { commits_itself: true, ..Terms::default() });
         return None;
     }

@@ -211,13 +211,8 @@ pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Err
     let (mount, flags) = (lazy.key().mount, status_flags(lazy) | OFlags::CLOEXEC);
     let probe = Probe::Upgrade { file: lazy.file(), open: lazy.open() };
     let connection = || process.with_connection(lazy.key(), |it| Some(it.serial));
-    let open_in_top = |flags| process.mounts.open_probe(mount, &[probe], flags);
-    let look_up = || open_in_top(OFlags::PATH | OFlags::CLOEXEC);
-    let open = || match process.mounts.open_probe(mount, &[Probe::Upgrades, probe], flags) {
-        // A daemon of release 0.5 lacks that directory.
-        Err(Raw::NOENT) => open_in_top(flags),
-        opened => opened,
-    };
+    let look_up = || process.mounts.open_probe(mount, &[probe], OFlags::PATH | OFlags::CLOEXEC);
+    let open = || process.mounts.open_probe(mount, &[Probe::Upgrades, probe], flags);
     let before = connection();
     let must_walk = flags.contains(OFlags::NOFOLLOW);
     let named = (before.is_some() || !must_walk).then(|| find_by_kept_path(lazy)).flatten();

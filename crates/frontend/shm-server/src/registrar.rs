@@ -165,8 +165,7 @@ impl Registrar {
                 doorbell: self.doorbell.as_fd(),
                 socket: waker.as_fd(),
             };
-            // An older library would not look for pauses.
-            let oldest = self.node.pauses.map_or(Version::OLDEST_RUNNABLE, |_| Version::V5);
+            let oldest = Version::OLDEST_RUNNABLE;
             let handshake = Handshake { oldest, version, channel: id.0, bell, fail_stop, now };
             // If this fails, the shard finds that nobody has taken the channel.
             _ = handshake.send(socket, &files);

@@ -34,7 +34,7 @@ pub const TAIL: usize = 0;
 pub const GENERATION: usize = 8;
 /// Zero until a library has accepted the handshake.
 pub const ATTACHED: usize = 16;
-/// Its value then. Release 0.5 takes a lower one for an older library.
+/// Its value then.
 pub const GUARDS_PATHS: u64 = 2;
 /// The nanoseconds that the process waited for its last fsync, until the node has read them.
 pub const SYNC_TIME: usize = 24;

@@ -22,7 +22,7 @@
 //! - Its checksum is salted with a secret, so a mail message that looks like an entry is not valid
 //!   as one.
 //!
-//! From cluster version 5, the free part of the ring also holds [mirrors](crate::mirror).
+//! The free part of the ring also holds [mirrors](crate::mirror).
 
 use std::collections::BTreeMap;
 use std::ops::Range;

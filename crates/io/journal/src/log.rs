@@ -18,8 +18,7 @@ use std::io;
 use std::ops::Range;
 
 use emberfs_types::{
-    Index, Journal, JournalEntry, JournalFull, JournalMark, JournalPosition, Record, Version,
-    VolumeId,
+    Index, Journal, JournalEntry, JournalFull, JournalMark, JournalPosition, Record, VolumeId,
 };
 use zerocopy::IntoBytes;
 
@@ -237,10 +236,9 @@ impl<M: Medium> Log<M> {
         self.flushed
     }
 
-    /// Takes the cluster version. Small batches get a mirror from version 5, since earlier releases
-    /// cannot mend from one.
-    pub fn set_version(&mut self, version: Version) {
-        self.mirrors.is_on |= version >= Version::V5 && !self.ring.medium.is_volatile();
+    /// From now on small batches get a mirror, unless the medium needs no flush.
+    pub fn start_mirroring(&mut self) {
+        self.mirrors.is_on = !self.ring.medium.is_volatile();
     }
 
     /// Appends a flush marker if the last entries have only a mirror, so that damage to both their

@@ -17,9 +17,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use emberfs_types::{
-    CaughtUp, Index, Journal, JournalEntry, JournalFull, JournalMark, Version, VolumeId,
-};
+use emberfs_types::{CaughtUp, Index, Journal, JournalEntry, JournalFull, JournalMark, VolumeId};
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::thread::{Pid, gettid};
@@ -50,8 +48,6 @@ pub struct FileJournal {
     reported: JournalMark,
     /// Whether this handle has appended or released anything since it last started a flush.
     has_changes: bool,
-    /// The cluster version that this handle has last passed on.
-    version: Option<Version>,
 }
 
 #[derive(Debug)]
@@ -190,7 +186,7 @@ impl FileJournal {
         let shared = flusher.shared.clone();
         emberfs_spin::lock(&shared.wakers).push(waker.clone());
         let (appended, reported) = Default::default();
-        Ok(Self { shared, flusher, waker, appended, reported, has_changes: false, version: None })
+        Ok(Self { shared, flusher, waker, appended, reported, has_changes: false })
     }
 
     /// Whether the journal is on tmpfs. There it emulates persistent memory: flushing is free, and
@@ -199,11 +195,9 @@ impl FileJournal {
         self.shared.is_volatile
     }
 
-    /// As [`Log::set_version`]. It costs next to nothing if the version is unchanged.
-    pub fn set_version(&mut self, version: Version) {
-        if self.version.replace(version) != Some(version) {
-            self.shared.lock().log.set_version(version);
-        }
+    /// As [`Log::start_mirroring`].
+    pub fn start_mirroring(&mut self) {
+        self.shared.lock().log.start_mirroring();
     }
 
     /// [`Recovery::mended`], of the journal's opening.

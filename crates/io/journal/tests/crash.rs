@@ -15,7 +15,7 @@ use emberfs_journal::{
 };
 use emberfs_types::{
     CopyMetadata, Epoch, Index, Integrity, Journal, JournalCopy, JournalEntry, JournalMark,
-    Membership, Placement, Position, Record, Version, VolumeId,
+    Membership, Placement, Position, Record, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -215,7 +215,7 @@ fn run(seed: u64, skip: Skip, is_mirrored: bool) -> Result<(), String> {
         }
 
         if is_mirrored {
-            log.set_version(Version::V5);
+            log.start_mirroring();
         }
         let mut under_way = VecDeque::<Flush>::new();
         for _ in 0..[3, 20, 400][rng.random_range(0..3)] {
@@ -564,7 +564,7 @@ fn a_marker_vouches_for_a_record_only_once_that_is_flushed() {
 #[should_panic(expected = "taken for a crash")]
 fn known_bug_damage_to_a_confirmed_record_and_to_all_that_follows_it_is_reported() {
     let (mut log, ..) = open(SimMedium::new(SIZE), 1);
-    log.set_version(Version::V5);
+    log.start_mirroring();
     assert!(append(&mut log, 0, 1, 100));
     settle(&mut log);
     log.mark_idle();

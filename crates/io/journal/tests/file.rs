@@ -8,7 +8,7 @@ use emberfs_journal::{
 };
 use emberfs_types::{
     CaughtUp, CopyMetadata, Epoch, Index, Integrity, Journal, JournalEntry, Membership, Placement,
-    Position, Record, Version, VolumeId,
+    Position, Record, VolumeId,
 };
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -129,7 +129,7 @@ fn losing_unflushed_pages_ruins_mirrors_too_and_spares_some() {
     let outcome = |seed| {
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let (mut journal, _) = FileJournal::open(dir.path(), options).unwrap();
-        journal.set_version(Version::V5);
+        journal.start_mirroring();
         journal.set_collecting(true);
         let record = Record { body: small_record(1).body.slice(..2000), ..record(1) };
         journal.append(VolumeId::ROOT, &JournalEntry::Record(record)).unwrap();
@@ -157,7 +157,7 @@ fn a_mirrored_journal_that_is_idle_or_closed_reports_damage_to_both_versions() {
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let options = Options { size: Options::SIZE_MIN, ..Options::default() };
         let (mut journal, _) = FileJournal::open(dir.path(), options).unwrap();
-        journal.set_version(Version::V5);
+        journal.start_mirroring();
         commit_record(&mut journal, VolumeId::ROOT, small_record(1));
         let began = std::time::Instant::now();
         while !is_closed && journal.position().address < 13 * 4096 {
@@ -258,7 +258,7 @@ fn commit_by_turns(record: fn(u64) -> Record, is_mirrored: bool) {
     on_each_medium(|dir, options| {
         let (mut journal, _) = FileJournal::open(dir, options).unwrap();
         if is_mirrored {
-            journal.set_version(Version::V5);
+            journal.start_mirroring();
         }
         for index in 1..=500 {
             journal.set_collecting(index % 3 != 0);

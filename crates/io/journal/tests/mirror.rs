@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use emberfs_journal::{Flush, Log, Medium, PAGE, Recovery, SimMedium, read_journal};
 use emberfs_types::{
     CopyMetadata, Epoch, Index, Integrity, Journal, JournalEntry, JournalMark, Membership,
-    Placement, Position, Record, Version, VolumeId,
+    Placement, Position, Record, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -42,7 +42,7 @@ impl Rig {
         rig.settle();
         rig.flushes.clear();
         if is_mirrored {
-            rig.log.set_version(Version::V5);
+            rig.log.start_mirroring();
         }
         rig
     }
@@ -371,7 +371,7 @@ fn either_anchor_is_enough_while_mirrors_go_round_the_ring() {
 fn a_lap_leaves_no_byte_of_an_old_mirror() {
     const OLD: u8 = 0xa5;
     let (mut log, _) = Log::open(SimMedium::new(SIZE), 1).unwrap();
-    log.set_version(Version::V5);
+    log.start_mirroring();
     let mut indexes = 1..;
     for (body, has_old) in [(vec![OLD; 4000], true), (vec![1; 65], false)] {
         for index in indexes.by_ref().take((SIZE / PAGE) as usize).map(Index) {
@@ -387,15 +387,6 @@ fn a_lap_leaves_no_byte_of_an_old_mirror() {
         log.medium().crashed(1).read(0, &mut bytes);
         assert_eq!(bytes.windows(8).any(|it| it == [!OLD; 8]), has_old);
     }
-}
-
-#[test]
-fn nothing_is_mirrored_while_the_last_release_may_return() {
-    let mut rig = Rig::new(SIZE, false);
-    rig.log.set_version(Version::V4);
-    rig.append(100);
-    rig.commit();
-    assert_eq!(rig.flushes.iter().map(|it| pages_of(it).len()).collect::<Vec<_>>(), [1, 1]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use emberfs_harness::{Cluster, wait_for};
-use emberfs_system::{EMBERFS, LAST_RELEASE};
+use emberfs_system::{EMBERFS, RELEASE_0_5};
 use serde_json::Value;
 
 use crate::trash::{shell, two_volumes};
@@ -18,12 +18,12 @@ fn restore(repo: &Repo) -> (Value, String) {
     (report, shell(&into, aside))
 }
 
-/// A cluster of the last release at version 2, and a repository that its command writes.
+/// A cluster of release 0.5 at version 2, and a repository that its command writes.
 fn at_version_2() -> (Cluster, Repo) {
     let options = ["--journal-mb=32", "--cache-mb=32", "--unfinalized"];
     (
-        healthy(Cluster::builder(*LAST_RELEASE).options(options)),
-        Repo::in_directory_by(*LAST_RELEASE),
+        healthy(Cluster::builder(*RELEASE_0_5).options(options)),
+        Repo::in_directory_by(*RELEASE_0_5),
     )
 }
 

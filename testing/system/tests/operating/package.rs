@@ -156,11 +156,11 @@ fn check_refused_upgrades(root: &Root, package: &str) {
         fs::create_dir_all(root.join(dir)).unwrap();
     }
     for (config, mounts, version, record, refusal) in [
-        ("", mount, 4, "mounts", Some("Release 0.2 founded")),
-        (id, mount, 3, "mounts", Some("emberfs finalize")),
-        (id, mount, 4, "other", Some("restart it")),
+        ("", mount, 5, "mounts", Some("Release 0.2 founded")),
+        (id, mount, 4, "mounts", Some("emberfs finalize")),
+        (id, mount, 5, "other", Some("restart it")),
         ("", "", 3, "other", None),
-        (id, mount, 4, "mounts", None),
+        (id, mount, 5, "mounts", None),
     ] {
         fs::write(root.join("etc/emberfs/config.toml"), config).unwrap();
         fs::write(root.join("proc/mounts"), mounts).unwrap();

@@ -88,7 +88,7 @@ fn each_release_recovers_from_the_others_crash_until_the_cluster_is_finalized() 
 #[test]
 fn doctor_refuses_the_upgrade_until_the_last_one_is_finished() {
     let (_builds, cluster) = start(&["--unfinalized"]);
-    assert!(failed_checks(&cluster).contains("Run `emberfs finalize` under release 0.5"));
+    assert!(failed_checks(&cluster).contains("Run `emberfs finalize` under release 0.6"));
     cluster.emberfs(&[&"finalize", &cluster.mount(1)]).unwrap();
     assert_eq!(failed_checks(&cluster), "");
 

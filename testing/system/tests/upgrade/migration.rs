@@ -262,7 +262,7 @@ fn a_migration_refuses_running_nodes_and_whatever_is_a_namesakes() {
     let its_list = namesake.sign_revocations(&name, 0, &[].into()).unwrap();
 
     // With a first version, the nodes of `emberfs dev` stand in for those of an earlier release.
-    let [comment, setting] = ["# A comment.", "first_version = 4"];
+    let [comment, setting] = ["# A comment.", "first_version = 5"];
     let configs: Vec<_> = old.cluster.nodes().map(|node| old.config(node)).collect();
     let replace = |from, to| {
         for file in &configs {

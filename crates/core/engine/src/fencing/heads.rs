@@ -2,11 +2,11 @@
 //!
 //! A lock's entry names its taker, and an inspection can find whoever still has its open file. Nothing but an entry
 //! of its own tells of any other head, or of the end of a head's part. A head's entry is written before its close
-//! is answered. What else it says may be out of date, which can only cause a needless error. Version 4 has none.
+//! is answered. What else it says may be out of date, which can only cause a needless error.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use emberfs_types::{Instant, ProcessId, RecoveryTable, Version, VolumeId};
+use emberfs_types::{Instant, ProcessId, RecoveryTable, VolumeId};
 
 use super::{Locker, RecoveryEntry, Slot, Writers};
 use crate::callers::{Head, Taken};
@@ -82,7 +82,7 @@ impl<L: RecoveryTable> Writers<L> {
 
     fn put_head(&mut self, volume: VolumeId, taken: Taken, head: Head) {
         let stored = self.heads.by_lock.get(&taken.at).and_then(|it| it.get(&head.process));
-        if self.version < Version::V5 || stored.is_some_and(|it| it.0 == head) {
+        if stored.is_some_and(|it| it.0 == head) {
             return;
         }
         let count = || self.heads.by_lock.values().map(BTreeMap::len).sum::<usize>();

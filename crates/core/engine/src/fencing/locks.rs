@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_types::{
     Call, FileId, Handle, Instant, LockOwner, Name, PageCacheRole, ProcessId, RecoveryTable, Task,
-    Version, VolumeId,
+    VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -133,13 +133,7 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     pub(super) fn put_lock(&mut self, slot: &Slot, entry: &RecoveryEntry, locker: Locker) {
-        match locker.thread {
-            _ if self.version >= Version::V5 => {
-                self.put_with(slot, entry, (locker.thread, locker.taken));
-            }
-            Some(_) => self.put_with(slot, entry, locker.thread),
-            None => self.put(slot, entry),
-        }
+        self.put_with(slot, entry, (locker.thread, locker.taken));
     }
 
     /// Notes a lock whose entry is in `slot` already.

@@ -1,13 +1,13 @@
 //! A shard's lost locks, for as long as their [families](crate::callers) can gain members.
 //!
 //! Each member that is found gets a fence of its own, which outlasts the family and the daemon. The lock's entry
-//! lets the next daemon find the rest. Before version 5 only a lock that its open file may own has one.
+//! lets the next daemon find the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use emberfs_types::{
-    Call, FileId, Handle, Instant, Lock, LockOwner, ProcessId, RecoveryTable, Version, VolumeId,
+    Call, FileId, Handle, Instant, Lock, LockOwner, ProcessId, RecoveryTable, VolumeId,
 };
 
 use super::{Locker, RecoveryEntry, Scope, Slot, Writers};
@@ -85,7 +85,6 @@ impl<L: RecoveryTable> Writers<L> {
         let entry = match (self.shared_lock(file, locker), locker.owner) {
             (Some(_), None) => RecoveryEntry::LostLock(file.volume, locker),
             (Some(_), Some(owner)) => RecoveryEntry::LostRangeLock(file.volume, locker, owner),
-            (None, _) if self.version < Version::V5 => return None,
             (None, _) => RecoveryEntry::LostOwnLock(file, locker),
         };
         let slot = if locker.is_own { self.reserve() } else { self.take_any_slot() }?;

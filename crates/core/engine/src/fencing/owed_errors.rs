@@ -33,8 +33,6 @@ pub(super) struct Cause {
 struct Debt {
     /// The newest handle that is older than the loss.
     upto: Handle,
-    /// The lost session, by which a warning of version 2 is recognized if it comes again.
-    holder: Option<SessionId>,
     slot: Option<Slot>,
     /// A process that has no slot is told again by the next daemon.
     told: BTreeMap<ProcessId, Option<Slot>>,
@@ -59,8 +57,7 @@ impl<L: RecoveryTable> Writers<L> {
         for (entry, slot) in entries {
             match entry {
                 RecoveryEntry::Owed(file, cause, upto) if self.is_open(file) => {
-                    let holder = cause.warning.map(|it| it.0).or(cause.holder);
-                    self.track_debt(file, reach(cause, upto), holder, Some(slot));
+                    self.track_debt(file, reach(cause, upto), Some(slot));
                 }
                 RecoveryEntry::Told(file, process) if self.owed.files.contains_key(&file) => {
                     self.track_told(file, process, Some(slot));
@@ -118,7 +115,6 @@ impl<L: RecoveryTable> Writers<L> {
     pub fn owe_errors(
         &mut self,
         volume: VolumeId,
-        holder: Option<SessionId>,
         concerns: impl Fn(InodeId, Handle) -> bool,
     ) {
         let marked = self.handles.returned_in(volume).filter(|&(inode, it)| concerns(inode, it));
@@ -126,14 +122,11 @@ impl<L: RecoveryTable> Writers<L> {
         for (inode, upto) in marked.collect::<BTreeMap<_, _>>() {
             let file = FileId { volume, inode };
             let earlier = self.owed.files.get(&file);
-            if holder.is_some() && earlier.is_some_and(|it| it.holder == holder) {
-                continue;
-            }
             let upto = earlier.map_or(upto, |it| it.upto.max(upto));
             self.forget_told(file);
-            let cause = Cause { holder, was_away: true, warning: None };
+            let cause = Cause { holder: None, was_away: true, warning: None };
             let slot = self.store_if_room(&RecoveryEntry::Owed(file, cause, upto));
-            self.track_debt(file, upto, holder, slot);
+            self.track_debt(file, upto, slot);
         }
     }
 
@@ -175,11 +168,10 @@ impl<L: RecoveryTable> Writers<L> {
         &mut self,
         file: FileId,
         upto: Handle,
-        holder: Option<SessionId>,
         slot: Option<Slot>,
     ) {
         self.forget_debt(file);
-        self.owed.files.insert(file, Debt { upto, holder, slot, told: BTreeMap::new() });
+        self.owed.files.insert(file, Debt { upto, slot, told: BTreeMap::new() });
     }
 
     fn track_told(&mut self, file: FileId, process: ProcessId, slot: Option<Slot>) {

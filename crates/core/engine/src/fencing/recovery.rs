@@ -2,7 +2,7 @@
 
 use emberfs_types::{
     FileId, Handle, InodeId, Instant, LockOwner, Name, ProcessId, RecoveryTable, SessionId,
-    ShardId, Task, Undecodable, Version, VolumeId,
+    ShardId, Task, Undecodable, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -179,8 +179,6 @@ impl<L: RecoveryTable> Writers<L> {
     fn complete(&mut self, locker: Locker, suffix: &[u8]) -> Locker {
         let (thread, rest) = postcard::take_from_bytes(suffix).unwrap_or_default();
         let taken = postcard::from_bytes(rest).ok();
-        // The engine is told the version only later, and a lock that is lost now needs an entry.
-        self.version = if taken.is_some() { self.version.max(Version::V5) } else { self.version };
         let opened = Taken { at: Instant(locker.handle.unwrap_or_default().0), user: None };
         Locker { thread, taken: taken.unwrap_or(opened), is_own: locker.handle.is_none(), ..locker }
     }

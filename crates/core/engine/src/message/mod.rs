@@ -123,8 +123,6 @@ pub(crate) enum InSession {
     Waited(Vec<(RequestId, Duration)>),
     /// Comes just before `Close`, if the node has no file open and no call under way. Since version 2.
     Unused,
-    /// Acknowledges [`ToSession::Warning`]. Since version 2.
-    Warned(Vec<(InodeId, SessionId)>),
     /// Asks for a tag for the calls to `volume` that rely on this session's locks. Since version 3.
     WantTag {
         volume: VolumeId,
@@ -288,8 +286,6 @@ pub(crate) enum ToSession {
     /// The disks have room again, for the changes that were refused with a [pause](CallReply::pause). Since
     /// version 2.
     HasRoom,
-    /// These files lost their write leases with these sessions at version 2. Only release 0.5 sends it.
-    Warning(Vec<(InodeId, SessionId)>),
     /// Answers [`InSession::WantTag`]. The note, and every lock that was granted before the request, is
     /// committed. Since version 3.
     Tag {

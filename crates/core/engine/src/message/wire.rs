@@ -245,6 +245,7 @@ enum InSession {
     Stopping,
     Waited(Vec<(RequestId, Duration)>),
     Unused,
+    /// No longer sent.
     Warned(Vec<(InodeId, SessionId)>),
     TaggedCall {
         call: Box<CallRequest>,
@@ -289,7 +290,6 @@ convert! {
         Stopping,
         Waited(ages),
         Unused,
-        Warned(losses),
         WantTag { volume, files, asked },
         Withdraw(note),
         Cancel(call),
@@ -310,7 +310,7 @@ convert! {
             (call.is_by_holder, call.caller.premise) = (is_by_holder, premise);
             super::InSession::Call(CallRequest { reliance: Reliance::Tags(tags), ..*call })
         },
-        Self::GuardedCall { .. } | Self::CallOnPremise { until: Some(_), .. } | Self::LossNoted(..) => return None,
+        Self::GuardedCall { .. } | Self::CallOnPremise { until: Some(_), .. } | Self::Warned(_) | Self::LossNoted(..) => return None,
     },
     write: {
         super::InSession::Call(call) => Self::of_call(call),
@@ -358,7 +358,7 @@ enum Response {
     InAt(SessionId, ToSession, Instant),
     /// No longer sent.
     Abandoned(SessionId),
-    /// Only release 0.5 sends it, and [`ToSession::Losses`] reports the takeover too.
+    /// No longer sent.
     OpenedAfterTakeover {
         attempt: Attempt,
         session: SessionId,
@@ -399,8 +399,7 @@ convert! {
             super::Response::Opening { sent, term, stuck, whole: LeaseTerm::LONGEST }
         },
         Self::OpeningInTerm { sent, term, stuck, whole } => super::Response::Opening { sent, term, stuck, whole },
-        Self::OpenedAfterTakeover { attempt, session, .. } => super::Response::Opened { attempt, session },
-        Self::InAt(..) | Self::Abandoned(_) => return None,
+        Self::InAt(..) | Self::Abandoned(_) | Self::OpenedAfterTakeover { .. } => return None,
     },
     write: {
         super::Response::In(session, response) => match response {
@@ -441,6 +440,7 @@ enum ToSession {
     /// No longer sent.
     LostLease(CallReply, SessionId),
     HasRoom,
+    /// No longer sent.
     Warning(Vec<(InodeId, SessionId)>),
     Tag {
         volume: VolumeId,
@@ -469,7 +469,6 @@ convert! {
         Orphans { round, inodes },
         Probes { inode, owner, probes },
         HasRoom,
-        Warning(losses),
         Tag { volume, note, files, asked },
         Withdrawn(note),
         Losses(news),
@@ -485,7 +484,7 @@ convert! {
         Self::Renewed { sent, term, stuck, history, space } => {
             super::ToSession::Renewed { sent, term, whole: LeaseTerm::LONGEST, stuck, history, space }
         },
-        Self::LostLease(..) => return None,
+        Self::LostLease(..) | Self::Warning(_) => return None,
     },
     write: {
         super::ToSession::Renewed { sent, term, whole: _, stuck, history, space } => {

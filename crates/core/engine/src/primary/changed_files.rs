@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use emberfs_types::planted::{Bug, is_planted};
-use emberfs_types::{Edit, Instant, Journal, NodeId, Undecodable, Version};
+use emberfs_types::{Edit, Instant, Journal, NodeId, Undecodable};
 
 use super::{Env, Job, Primary};
 use crate::changed_files::ChangedFiles;
@@ -63,9 +63,7 @@ impl Primary {
         }
         self.summary.clear_at = env.shared.now + CLEAR_EVERY;
         let mut kept = std::mem::replace(&mut self.summary.recent, ChangedFiles::NONE);
-        let may_clear = env.shared.version >= Version::V5
-            && self.summary.unresumed.is_empty()
-            && self.has_unwanted_room(0, env);
+        let may_clear = self.summary.unresumed.is_empty() && self.has_unwanted_room(0, env);
         if may_clear && let Some(busy) = self.callbacks.unacknowledged() {
             for &inode in busy {
                 kept.insert(inode);

@@ -6,9 +6,7 @@
 //! Invariant: a grant shows one state of its file, and is sent only once that state is committed (R5).
 
 use emberfs_lease::GrantReason;
-use emberfs_types::{
-    Cookie, InodeId, Journal, Kind, Op, PageCacheRole, Reply, SharedArea, Version,
-};
+use emberfs_types::{Cookie, InodeId, Journal, Kind, Op, PageCacheRole, Reply, SharedArea};
 
 use super::{Env, Job, Primary, lock_files};
 use crate::message::{Dedup, Grant};
@@ -35,7 +33,6 @@ impl Primary {
             && file.kind == Kind::Directory
             && file.size <= NAMES_MAX.into()
             && file.closed_for().is_none()
-            && env.shared.version >= Version::V5
             && let list = (Op::List { after: Cookie::START, limit: NAMES_MAX })
             && let Ok(plan) = self.plan_as_root(job.session, inode, &list, env)
             && let Ok(Reply::Listing { entries, .. }) = plan.answer
@@ -59,7 +56,6 @@ impl Primary {
         if job.node == env.shared.config.node
             || request.role != PageCacheRole::Bypassed
             || request.dedup == Dedup::Leased
-            || env.shared.version < Version::V5
         {
             return Vec::new();
         }

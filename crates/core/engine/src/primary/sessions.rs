@@ -296,7 +296,6 @@ impl Primary {
                 }
                 self.retry_parked(env);
             }
-            InSession::Warned(_) => {}
             InSession::Waited(ages) => self.locks.note_earlier_waits(id, &ages, now),
             InSession::WantsNoLeases => session.wants_leases = false,
             InSession::Stopping => self.record_closed(node, env),

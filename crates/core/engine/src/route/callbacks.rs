@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use emberfs_types::{
     Call, FileId, InodeId, Instant, Invalidation, LEASE_TERM, Op, PageCacheRole, Position,
-    Recipient, RecoveryTable, Version,
+    Recipient, RecoveryTable,
 };
 
 use super::Route;
@@ -155,8 +155,8 @@ impl Route {
             self.callbacks.note_use(inode, shared.now);
         }
         self.callbacks.awaits_changed = true;
-        let (has_summary, at) = (shared.version >= Version::V5, self.callbacks.settled_at);
-        self.doubt_callbacks(|_, it| !(has_summary && it.was_idle_at(at)), shared);
+        let at = self.callbacks.settled_at;
+        self.doubt_callbacks(|_, it| !it.was_idle_at(at), shared);
     }
 
     /// No primary keeps track of what a node misses between its sessions.
@@ -290,7 +290,7 @@ impl Route {
         let files = &self.callbacks.files;
         let in_doubt = files.iter().filter(|it| !matches!(it.1, Standing::Current(_)));
         let in_doubt: Vec<_> = in_doubt.map(|(&inode, _)| inode).collect();
-        if shared.version >= Version::V5 && in_doubt.len() < files.len() {
+        if in_doubt.len() < files.len() {
             self.tell(InSession::InDoubt(since, in_doubt), shared);
         }
         Some((since, files.keys().copied().collect()))

@@ -1,8 +1,6 @@
 //! Receives the primary's reports of [losses](crate::losses), and acknowledges them once the descriptors are marked.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use emberfs_types::{Handle, InodeId, RecoveryTable, SessionId};
+use emberfs_types::{Handle, RecoveryTable};
 
 use super::Route;
 use crate::Shared;
@@ -21,7 +19,7 @@ impl Route {
         if after <= known {
             let news: Vec<_> = losses.unknown_to(shared.config.node, known).collect();
             let was_away = news.iter().any(|loss| loss.number <= missed);
-            writers.owe_errors(self.volume, None, |inode, handle| {
+            writers.owe_errors(self.volume, |inode, handle| {
                 (was_away && handle <= self.before_session) || news.iter().any(|it| it.names(inode))
             });
             if news.iter().any(|loss| loss.is_accepted()) {
@@ -40,22 +38,5 @@ impl Route {
         let upto = writers.known_losses(self.volume);
         let has_older_files = self.before_session > Handle::default();
         self.tell(InSession::KnowsLosses { upto, has_older_files }, shared);
-    }
-
-    /// Takes a [warning](crate::message::ToSession::Warning) that files have lost their write leases.
-    pub(super) fn handle_warning<L: RecoveryTable>(
-        &self,
-        losses: Vec<(InodeId, SessionId)>,
-        writers: &mut Writers<L>,
-        shared: &mut Shared,
-    ) {
-        let mut by_holder = BTreeMap::<_, BTreeSet<_>>::new();
-        for &(inode, holder) in &losses {
-            by_holder.entry(holder).or_default().insert(inode);
-        }
-        for (holder, files) in by_holder {
-            writers.owe_errors(self.volume, Some(holder), |inode, _| files.contains(&inode));
-        }
-        self.tell(InSession::Warned(losses), shared);
     }
 }

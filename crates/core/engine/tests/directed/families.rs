@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{
-    Errno, FileId, Lock, LockMode, LockOwner, Name, Op, PageCacheRole, Reply, Version,
-};
+use emberfs_types::{Errno, FileId, Lock, LockMode, LockOwner, Name, Op, PageCacheRole, Reply};
 
 use crate::deliveries::rename;
 use crate::exits::run_both;
@@ -199,21 +197,6 @@ fn a_lost_lock_gains_members_under_the_next_daemon_too() {
         lose_locks(rig, fault);
         rig.reload(D);
         let child = rig.fork(holder);
-        assert!(is_fenced(rig, child));
-    });
-}
-
-/// Version 4 has no entry that says when a lock was taken, or that a process's own lock is lost.
-#[test]
-fn at_version_4_a_search_leaves_each_member_a_fence_for_the_next_daemon() {
-    check(|rig, holder, kind, fault| {
-        rig.set_version(Version::V4);
-        take(rig, holder, kind);
-        let child = rig.fork(holder);
-        lose_locks(rig, fault);
-        rig.exit(holder);
-        rig.kernel.set_parent(child.pid, Some(0));
-        rig.reload(D);
         assert!(is_fenced(rig, child));
     });
 }
@@ -683,10 +666,8 @@ fn a_sharers_child_stays_a_member_although_the_daemon_restarts_between_their_clo
 }
 
 #[test]
-#[should_panic(expected = "a member has escaped")]
-fn known_bug_at_version_4_a_restart_forgets_the_closers() {
+fn a_restart_keeps_the_closers_of_a_lock() {
     let rig = &mut Rig::new();
-    rig.set_version(Version::V4);
     let (taker, receiver) = (rig.create(D), rig.create(D));
     take(rig, taker, Kind::Flock);
     let child = rig.fork(receiver);

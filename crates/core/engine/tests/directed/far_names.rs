@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Errno, FileId, Op, Version};
+use emberfs_types::{Errno, FileId, Op};
 use emberfs_walk::{Conclusion, PathOp};
 
 use crate::rig::{A, B, D, Open, Rig, create};
@@ -23,10 +23,9 @@ fn remove(path: &str) -> PathOp {
 }
 
 /// The calls that `D` sends to the primary for a delivery's four changes of names.
-fn calls_of_second_delivery(version: Version) -> u64 {
+fn calls_of_second_delivery() -> u64 {
     let (mut rig, mut far) = (Rig::new(), Process::on(D, 2000));
     let rig = &mut rig;
-    rig.set_version(version);
     maildir(rig).0.make_directories(rig, &["mail/ada/new"]);
     let counts = ["2", "3"].map(|name| {
         let (tmp, new) = (format!("mail/ada/tmp/{name}"), format!("mail/ada/new/{name}"));
@@ -46,8 +45,7 @@ fn calls_of_second_delivery(version: Version) -> u64 {
 
 #[test]
 fn a_node_that_changes_small_directories_asks_only_for_the_attributes_of_new_files() {
-    assert_eq!(calls_of_second_delivery(Version::V5), 6);
-    assert!(calls_of_second_delivery(Version::V4) > 10);
+    assert_eq!(calls_of_second_delivery(), 6);
 }
 
 #[test]

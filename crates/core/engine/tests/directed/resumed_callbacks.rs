@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{FileId, Instant, LEASE_TERM, Name, Op, PageCacheRole, Reply, Version};
+use emberfs_types::{FileId, Instant, LEASE_TERM, Name, Op, PageCacheRole, Reply};
 
 use crate::rig::{A, B, C, D, Open, Rig, create, write};
 
@@ -195,19 +195,6 @@ fn every_file_is_invalidated_in_a_new_session() {
     rig.heal();
     rig.run(A_WHILE);
     assert_eq!(refresh_until_done(&mut rig).len(), held.len());
-}
-
-#[test]
-fn every_file_is_invalidated_if_the_last_primary_kept_no_summary() {
-    for version in [Version::V4, Version::V5] {
-        let mut rig = Rig::for_many_files(1 << 20);
-        rig.set_version(Version::V4);
-        let held = hold(&mut rig, 100);
-        rig.run(IDLE);
-        rig.set_version(version);
-        rig.begin_handover(A, B);
-        assert_eq!(refresh_until_done(&mut rig).len(), held.len());
-    }
 }
 
 #[test]

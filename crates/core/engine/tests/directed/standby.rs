@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use emberfs_types::{
     AdminOp, Answer, Errno, FileId, Handle, Name, Op, ProcessId, R_OK, Reply, Standby, StandbyOp,
-    TrashOp, Version, W_OK,
+    TrashOp, W_OK,
 };
 
 use crate::rig::{A, B, D, Open, Rig, create, write};
@@ -95,12 +95,4 @@ fn a_follower_ends_with_its_epoch_and_with_the_standby() {
     for follower in [old, new] {
         assert_eq!(rig.call(follower, write("late")), Err(Errno::EROFS));
     }
-}
-
-#[test]
-fn there_is_no_standby_before_version_5() {
-    let rig = &mut Rig::new();
-    rig.set_version(Version::V4);
-    let caller = rig.create(A);
-    assert_eq!(tell(rig, caller, StandbyOp::Report), Err(Errno::ENOSYS));
 }

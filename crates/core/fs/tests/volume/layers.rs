@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use emberfs_fs::Miss;
-use emberfs_types::{AdminOp, Block, Damage, Edit, Index, InodeId, Kind, Op, Reply, Version};
+use emberfs_types::{AdminOp, Block, Damage, Edit, Index, InodeId, Kind, Op, Reply};
 
 use crate::fixture::*;
 
@@ -348,10 +348,9 @@ fn a_cut_amid_tens_of_thousands_of_pieces_is_counted_exactly() {
 }
 
 /// A file of 200 pieces, of which a truncation has left 100 and could not count them.
-fn miscounted_file(version: Version) -> (Primary, InodeId) {
+fn miscounted_file() -> (Primary, InodeId) {
     let (mut primary, file) = sparse_file(&[1000, 2000]);
     (primary.area.is_cold, primary.area.map_reach) = (false, Some(2));
-    primary.volume.note_version(version);
     primary.run(file, &truncate(1500)).unwrap();
     assert!(primary.stat(file).stored > 100);
     (primary, file)
@@ -368,7 +367,7 @@ fn recount(primary: &mut Primary, steps: usize) {
 #[test]
 fn a_cut_amid_more_pieces_than_its_reads_can_map_is_counted_exactly_by_any_primary() {
     for is_digested in [false, true] {
-        let (mut primary, file) = miscounted_file(Version::V5);
+        let (mut primary, file) = miscounted_file();
         let before = primary.stat(file);
         recount(&mut primary, 30);
         if is_digested {
@@ -386,7 +385,7 @@ fn a_recount_takes_in_the_changes_on_both_sides_of_it() {
     let punch = Op::Allocate { offset: 1000, len: 20, zero: true, grow: false, drop_setid: false };
     let changes = [(write(Some(10), "abc"), 103), (write(Some(1400), "abc"), 103), (punch, 90)];
     for (op, left) in changes.into_iter().chain([(truncate(1020), 10), (truncate(0), 0)]) {
-        let (mut primary, file) = miscounted_file(Version::V5);
+        let (mut primary, file) = miscounted_file();
         recount(&mut primary, 30);
         primary.run(file, &op).unwrap();
         recount(&mut primary, 2000);
@@ -397,11 +396,6 @@ fn a_recount_takes_in_the_changes_on_both_sides_of_it() {
         );
         assert_eq!(primary.volume.space().used.bytes, left, "{op:?}");
     }
-}
-
-#[test]
-fn no_recount_is_stored_before_version_5() {
-    assert_eq!(miscounted_file(Version::V4).0.volume.recounting(), None);
 }
 
 #[test]

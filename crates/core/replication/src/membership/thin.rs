@@ -16,7 +16,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Epoch, Index, Instant, Membership, NodeId, Position, ThinSeat, Version};
+use emberfs_types::{Epoch, Index, Instant, Membership, NodeId, Position, ThinSeat};
 
 use crate::Refusal;
 use crate::commit::primary::Leading;
@@ -70,10 +70,10 @@ impl Leading {
     /// The horizon of which a learner must be told: its own if it is to be thin, or none at all if it may be
     /// thin and must not stay so. That waits until it has supplied what it can (R18). A learner that is far behind
     /// says nothing of its condition, and would otherwise catch up only to import everything again.
-    pub fn invitation_for(&self, cx: &Cx<'_>, node: NodeId, repairs: &Repairs) -> Option<Index> {
+    pub fn invitation_for(&self, node: NodeId, repairs: &Repairs) -> Option<Index> {
         let change = self.replacement.as_ref().filter(|_| self.is_learner(node))?;
         let is_unknown = self.peer(node).is_some_and(|it| it.condition.is_none());
-        let may_be_thin = self.is_thin(node) || (is_unknown && cx.version >= Version::V5);
+        let may_be_thin = self.is_thin(node) || is_unknown;
         let must_fill = !change.is_consultation() && may_be_thin && !repairs.may_need(node);
         change.thin.map(|seat| seat.horizon.index).or(must_fill.then_some(Index(0)))
     }
@@ -98,7 +98,7 @@ impl VolumeCopy {
         let peers = self.serving().map_or(&[][..], |leading| &leading.peers);
         let stands_still = peers.iter().any(|it| !it.is_reached(cx.now));
         let Horizon { known, stored, store_at } = &mut self.horizon;
-        if known == stored || cx.version < Version::V5 {
+        if known == stored {
             return Instant::NEVER;
         } else if cx.now < *store_at && !stands_still {
             return *store_at;
@@ -225,7 +225,6 @@ impl VolumeCopy {
         neighbour: Option<NodeId>,
     ) -> Result<(), Refusal> {
         let (owner, horizon) = match self.members.current().thin.first() {
-            _ if cx.version < Version::V5 => return Err(Refusal::NotFinalized),
             None => (outgoing, self.horizon()),
             Some(seat) if seat.node != outgoing => return Err(Refusal::Thin(seat.node)),
             Some(seat) if seat.owner == incoming => return Err(Refusal::Owner(incoming)),

@@ -118,7 +118,7 @@ impl<J: Journal> Replicator<J> {
     /// nothing else happens.
     pub fn turn(&mut self, now: Instant) -> Instant {
         self.cx.set_time(now);
-        if self.sweep.begin_turn(now) && self.cx.version >= Version::V5 {
+        if self.sweep.begin_turn(now) {
             self.cx.send_to_all(&Body::Overslept);
         }
         while let Some(volume) = self.copies.dirty.pop() {

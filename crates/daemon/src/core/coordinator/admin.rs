@@ -122,11 +122,6 @@ impl Coordinator {
                 self.send(to, Control::WantsUsage(query));
                 Ok(self.usage_scans.take_reply(query.id).map_or(Response::Done, Response::Usage))
             }
-            Request::Page(to, _)
-                if to != self.about.config.node && self.common.version.get() < Version::V5 =>
-            {
-                Err("the cluster's protocol version is too old; run `emberfs finalize`".into())
-            }
             Request::Page(to, query) => {
                 let reply = self.usage_scans.take_reply(query.reply_id());
                 if !matches!(reply, Some(Some(_))) {

@@ -10,8 +10,7 @@ use emberfs_replication::VolumeStatus;
 use emberfs_replication::WaitingFor;
 use emberfs_shm::now;
 use emberfs_types::{
-    Instant, LeaseTerm, MapRequest, Member, MemberState, NodeId, Placement, ShardId, Version,
-    VolumeId,
+    Instant, LeaseTerm, MapRequest, Member, MemberState, NodeId, Placement, ShardId, VolumeId,
 };
 use tracing::{debug, info};
 
@@ -143,8 +142,7 @@ impl Coordinator {
             self.map.warm_up();
         }
         let thin_after = Duration::from_secs(self.about.config.thin_after_s);
-        let may_lend = self.common.version.get() >= Version::V5;
-        self.members.planner.set_thin_after(may_lend.then_some(thin_after));
+        self.members.planner.set_thin_after(Some(thin_after));
         for order in self.members.planner.decide(now, &self.members.fleet, &copies) {
             match order {
                 Order::GiveUp(_) if now < self.members.reread_at => {}
@@ -249,9 +247,7 @@ impl Coordinator {
         primary: NodeId,
         step: Step,
     ) -> Result<(), String> {
-        if let Step::HandOver(to) = step
-            && self.common.version.get() >= Version::V5
-        {
+        if let Step::HandOver(to) = step {
             self.send(to, Control::Chosen(volume));
         }
         if primary == self.about.config.node {
@@ -266,9 +262,7 @@ impl Coordinator {
     }
 
     fn may_level(&self) -> bool {
-        // Before version 5, nothing tells an operator's move from a restart's.
-        (self.members.fleet.has_sites() || self.common.version.get() >= Version::V5)
-            && self.stop_order.is_none()
+        self.stop_order.is_none()
             && self.stopping.is_none()
             && !self.map.is_down()
             && !self.map.refuses_writes()

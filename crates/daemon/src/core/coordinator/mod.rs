@@ -300,9 +300,7 @@ impl Coordinator {
             }
             Notice::ScrubResult(id, finding) => {
                 if let Some(asker) = self.scrubs.asker_of(id) {
-                    let has_rows = self.common.version.get() >= emberfs_types::Version::V5;
-                    let finding = if has_rows { finding.with_rows() } else { finding };
-                    self.send(asker, Control::Found(id, finding));
+                    self.send(asker, Control::Found(id, finding.with_rows()));
                 }
             }
         }

@@ -189,6 +189,7 @@ impl Shard {
         net.await_revocations();
 
         engine.set_version(common.version.get());
+        engine.journal_mut().start_mirroring();
         while let Some(emberfs_shm_server::Output::Loss(loss)) = library.poll() {
             calls::fence(loss, &mut engine);
         }
@@ -323,7 +324,6 @@ impl Shard {
         }
         self.engine.set_time(self.now, wall_clock());
         self.engine.set_version(self.common.version.get());
-        self.engine.journal_mut().set_version(self.common.version.get());
         self.activity.set_time(self.now);
         self.is_polling = poller.is_polling();
         let tree = Tree {

@@ -325,7 +325,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
     fn say_hello(&mut self, token: u64, to: NodeId, lane: Lane) -> Result<(), Closed> {
         let mut hello = self.identity.hello(to, lane).to_vec();
         // A refusal is addressed to nobody, and should arrive on any path.
-        if self.may_pad() && to != NodeId(0) {
+        if to != NodeId(0) {
             hello.extend(padding(self.tls.is_none()));
         }
         // Nothing was written before it, so a healthy socket has room.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use emberfs_types::{Instant, NodeId, Version};
+use emberfs_types::{Instant, NodeId};
 use rustc_hash::FxHashMap;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use serde::Serialize;
@@ -277,14 +277,10 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         self.connections.get_mut(&token).expect("the token's connection has not been closed")
     }
 
-    fn may_pad(&self) -> bool {
-        self.identity.version.get() >= Version::V5
-    }
-
     fn pad_if_due(&mut self, peer: NodeId, now: Instant) {
-        let (may_pad, checked) = (self.may_pad(), self.tls.is_none());
+        let checked = self.tls.is_none();
         let Peer { links, pad_at, .. } = self.peer(peer);
-        if may_pad && now >= *pad_at {
+        if now >= *pad_at {
             *pad_at = now + PAD_EVERY;
             links[Lane::Heartbeat as usize].outbox.pad(checked);
         }

@@ -4,7 +4,7 @@ use super::*;
 use crate::message as today;
 
 /// Parts of the golden samples that are ignored on arrival.
-const RETIRED: [&str; 10] = [
+const RETIRED: [&str; 13] = [
     "ReplicationAt(",
     "SessionAt(",
     "Request(Open(",
@@ -15,6 +15,9 @@ const RETIRED: [&str; 10] = [
     "InAt(",
     "Abandoned(",
     "LostLease(",
+    "OpenedAfterTakeover(",
+    "Warning(",
+    "Warned(",
 ];
 
 /// The golden samples of this version's messages between engines, with their meanings.
@@ -54,8 +57,6 @@ fn a_message_that_is_read_and_written_again_keeps_its_bytes() {
         });
         if RETIRED.iter().any(|part| meaning.contains(part)) {
             assert!(again.is_none(), "{meaning}");
-        } else if meaning.contains("OpenedAfterTakeover(") {
-            assert!(format!("{again:?}").contains("Opened {"), "{meaning}");
         } else if meaning.contains("is_recent:true") {
             let expected = format!("{message:?}").replace("is_recent: true", "is_recent: false");
             assert_eq!(format!("{:?}", again.unwrap()), expected);

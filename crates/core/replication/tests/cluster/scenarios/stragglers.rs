@@ -136,17 +136,6 @@ fn a_volume_whose_load_slows_every_primary_moves_ever_more_seldom() {
 }
 
 #[test]
-fn an_unfinalized_cluster_sends_no_complaint() {
-    let mut world = running();
-    for node in FOUNDERS {
-        world.act(node, |core, _| core.set_version(Version::V4));
-    }
-    world.distances.insert(A, FAR);
-    world.run(ms(10_000));
-    assert!(!is_straggler(&mut world, A));
-}
-
-#[test]
 fn a_replicas_hiccup_does_not_put_off_a_stragglers_handover() {
     let mut world = finalized();
     world.run(ms(5000));

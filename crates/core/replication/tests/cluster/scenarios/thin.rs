@@ -6,16 +6,12 @@ use emberfs_types::{Epoch, Index, InodeId, LEASE_TERM, NodeId, Version};
 use super::{V, expect_identical_copies, expect_primary, longest_stall, status};
 use crate::world::{A, B, C, D, Disk, E, FOUNDERS, Setup, World, ms};
 
-fn running_at(version: Version) -> World {
+fn running() -> World {
     let mut world = World::unstarted(1, Setup::default());
-    world.version = version;
+    world.version = Version::NEWEST;
     world.each(World::start);
     world.run(ms(4000));
     world
-}
-
-fn running() -> World {
-    running_at(Version::V5)
 }
 
 fn ask_to_lend(world: &mut World, leaving: NodeId, joining: NodeId) -> Result<(), Refusal> {
@@ -207,21 +203,18 @@ fn an_unfinished_thin_copy_that_restarts_asks_for_no_old_bytes_before_its_invita
 
 #[test]
 fn the_horizon_outlasts_a_power_cut_from_which_one_copy_does_not_return() {
-    for version in [Version::V4, Version::V5] {
-        let mut world = running_at(version);
-        let end = status(&world, A).committed;
-        world.run(ms(31_000));
-        world.each(World::crash);
-        world.version = Version::V5;
-        for node in [A, C, D] {
-            world.start(node);
-        }
-        world.run(ms(1000));
-        world.act(A, |core, now| core.give_up_on(now, B));
-        expect_primary(&mut world, &[A, C], 2 * LEASE_TERM);
-        lend(&mut world, B, D);
-        assert_eq!(world.node(D).horizon(V) > end, version == Version::V5);
+    let mut world = running();
+    let end = status(&world, A).committed;
+    world.run(ms(31_000));
+    world.each(World::crash);
+    for node in [A, C, D] {
+        world.start(node);
     }
+    world.run(ms(1000));
+    world.act(A, |core, now| core.give_up_on(now, B));
+    expect_primary(&mut world, &[A, C], 2 * LEASE_TERM);
+    lend(&mut world, B, D);
+    assert!(world.node(D).horizon(V) > end);
 }
 
 #[test]
@@ -316,8 +309,6 @@ fn what_a_thin_copy_cannot_do_is_refused() {
     world.crash(C);
     world.run(ms(1000));
     assert_eq!(world.act(A, Replicator::begin_stopping), Some(Vec::new()));
-
-    assert_eq!(ask_to_lend(&mut running_at(Version::V4), B, D), Err(Refusal::NotFinalized));
 }
 
 #[test]
