@@ -23,4 +23,6 @@ A write that dies with its machine before its writer has closed, unlocked or exi
 
 ## Tests
 
+[RD4](rd4-lock-passes-over-doubt.md) later removed that deadline.
+
 `a_lock_does_not_pass_on_before_its_holders_write_to_another_volume_is_committed` and the two after it, in the engine's `directed/commit_at_close.rs`.

@@ -21,7 +21,9 @@ pub static EMBERFS: LazyLock<&str> = LazyLock::new(|| {
 /// The path of the last release's `emberfs` command. It is in the directory that `EMBERFS_OLD` names, or else
 /// where `make last-release` puts it.
 pub static LAST_RELEASE: LazyLock<&str> = LazyLock::new(|| {
-    release_in(env::var_os("EMBERFS_OLD").map_or_else(|| tools().join("release-0.6"), PathBuf::from))
+    release_in(
+        env::var_os("EMBERFS_OLD").map_or_else(|| tools().join("release-0.6"), PathBuf::from),
+    )
 });
 
 /// The same for release 0.5, which is the last that can write the backups of protocol version 2.

@@ -27,6 +27,9 @@ const LATEST: u16 = 1;
 /// This one holds the time until which entries are [renewed](crate::Renewals). In release 0.3 it is an ordinary
 /// counter, which as a time is always past.
 const RENEWED: u16 = 2;
+/// This one holds the [bound](CacheBound). In release 0.6 it is an ordinary counter, which never has the bit [`BOUNDS`].
+const BOUND: u16 = 3;
+const BOUNDS: u64 = 1 << 63;
 /// The bit of an entry's deadline that is set if the entry is renewable. It is worth a nanosecond.
 const RENEWABLE: u64 = 1;
 
@@ -63,13 +66,40 @@ impl Validity {
     /// Whether the answer is true. `now` must have been read after the call began (R10).
     pub(crate) fn holds(&self, counters: &[AtomicU64], now: Instant) -> bool {
         let is_unchanged = |&at: &u16| counters[usize::from(at)].load(Acquire) <= self.since.0;
-        // A renewal is read before the counters, since it does not cover what was revoked before it.
+        // A renewal and the bound are read before the counters, since they do not cover what was revoked before them.
         let is_renewed = || {
             self.until.0 & RENEWABLE != 0 && now.0 < counters[usize::from(RENEWED)].load(Acquire)
         };
-        (now < self.until || is_renewed() || is_planted(Bug::SkipCacheDeadline))
+        ((now < self.until || is_renewed()) && !is_past_bound(counters, now)
+            || is_planted(Bug::SkipCacheDeadline))
             && is_unchanged(&EVERYTHING)
             && self.counters.iter().all(is_unchanged)
+    }
+}
+
+fn is_past_bound(counters: &[AtomicU64], now: Instant) -> bool {
+    (BOUNDS..=BOUNDS | now.0).contains(&counters[usize::from(BOUND)].load(Acquire))
+}
+
+/// The time after which none of a shard's entries holds, whatever its own deadline. Any thread may lower it.
+pub struct CacheBound(Arc<dyn AsRef<[AtomicU64]> + Send + Sync>);
+
+impl CacheBound {
+    fn word(&self) -> &AtomicU64 {
+        &(*self.0).as_ref()[usize::from(BOUND)]
+    }
+
+    /// Whether it is later than `until`.
+    pub fn is_after(&self, until: Instant) -> bool {
+        self.word().load(Relaxed) > BOUNDS | until.0
+    }
+
+    /// Makes it no later than `until`.
+    pub fn lower(&self, until: Instant) {
+        // Every cached call reads the word, so it is written only if it changes.
+        if self.is_after(until) {
+            self.word().fetch_min(BOUNDS | until.0, Release);
+        }
     }
 }
 
@@ -84,7 +114,9 @@ impl Generations {
     /// Takes over [`COUNTERS`] counters that are all zero. The key must be secret.
     pub fn new(counters: Arc<dyn AsRef<[AtomicU64]> + Send + Sync>, key: &[u8; 16]) -> Self {
         assert_eq!((*counters).as_ref().len(), COUNTERS);
-        Self { counters, hasher: SipHasher13::new_with_key(key) }
+        let generations = Self { counters, hasher: SipHasher13::new_with_key(key) };
+        generations.set_bound(Instant::NEVER);
+        generations
     }
 
     /// Counters in this process's own memory.
@@ -95,6 +127,21 @@ impl Generations {
     /// The counters, as a process sees them.
     pub fn counters(&self) -> &[AtomicU64] {
         (*self.counters).as_ref()
+    }
+
+    /// The bound of all entries, for other threads to lower.
+    pub fn bound(&self) -> CacheBound {
+        CacheBound(Arc::clone(&self.counters))
+    }
+
+    /// Whether the bound has passed. It may then be raised only after [`Self::revoke_all`].
+    pub fn is_past_bound(&self, now: Instant) -> bool {
+        is_past_bound(self.counters(), now)
+    }
+
+    /// Moves the bound. No other thread may be lowering it.
+    pub fn set_bound(&self, until: Instant) {
+        self.counters()[usize::from(BOUND)].store(BOUNDS | until.0, Release);
     }
 
     /// The number of the last revocation.
@@ -149,6 +196,6 @@ impl Generations {
     fn counter_of(&self, topic: Topic<'_>) -> u16 {
         let mut hasher = self.hasher;
         topic.hash(&mut hasher);
-        (hasher.finish() as u16).max(RENEWED + 1)
+        (hasher.finish() as u16).max(BOUND + 1)
     }
 }

@@ -39,7 +39,7 @@ mod table;
 
 pub use batch::{Batch, Source};
 pub use entry::{Credentials, Identity, Target};
-pub use generations::{COUNTERS, Generations, Sequence, Topic, Validity};
+pub use generations::{COUNTERS, CacheBound, Generations, Sequence, Topic, Validity};
 pub use logged::{Loggers, OwnWrites, WriteCount};
 pub use process::{Cache, Validator};
 pub use read_ahead::ReadAhead;

@@ -24,8 +24,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Entries expire by the clock, so there are none if it may stop, unless `confirm_within` is set.
     pub fn allow_caching(&mut self, generations: Generations) {
         let Config { trusts_clock, confirm_within, .. } = self.shared.config;
-        self.shared.generations =
-            (trusts_clock || !confirm_within.is_zero()).then_some(generations);
+        if trusts_clock || !confirm_within.is_zero() {
+            self.shared.callers.add_cache(generations.bound());
+            self.shared.generations = Some(generations);
+        }
     }
 
     fn validity(&self, topics: &[Topic<'_>], until: Instant) -> Option<Validity> {
@@ -56,7 +58,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// leases are not renewed, because only their expiry shows the node that those leases are still in use.
     pub(crate) fn renew_cached(&mut self) {
         let times = (self.shared.now, self.map_deadline());
-        let Self { shared, replicator, primaries, routes, renewals, .. } = self;
+        let Self { shared, replicator, primaries, routes, renewals, cache_bound, .. } = self;
+        if let Some(generations) = &shared.generations {
+            cache_bound.tend(generations, &shared.callers, shared.now);
+        }
         if let (Some(generations), true) = (&shared.generations, shared.config.trusts_clock) {
             renewals.renew(generations, times, |volume| {
                 routes.get(&volume)?.permit()?;

@@ -6,7 +6,7 @@
 //! An exit's close cannot fail, since nobody would see that. The library *checks* the exit first.
 //! A process that has deferred calls *pays* for them with much the same check.
 //!
-//! The release of a lock waits in the same way for its holder's changes in other volumes.
+//! The release of a lock waits in the same way for its holder's changes in other volumes, but without a deadline.
 
 use emberfs_types::{
     Answer, CALL_DEADLINE, CallId, EioCause, FileId, Handle, Instant, Journal, LATE, Position,
@@ -184,7 +184,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         let began =
             behind.filter(|_| is_silent).map_or(close.began, |it| it.began().min(close.began));
         let deadline = cutoffs.max().unwrap_or_default().min(began + CALL_DEADLINE);
-        if self.shared.now < deadline {
+        if matches!(waiter, Waiter::Release(_)) && !left.is_empty() {
+            // The change may yet be made, however late it is. Nobody waits for this answer.
+            self.shared.wake_soon();
+            return None;
+        } else if self.shared.now < deadline {
             if self.shared.now - close.began >= LATE {
                 self.shared.stalls.note_unanswered(began, self.shared.now);
             }

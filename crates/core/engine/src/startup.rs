@@ -149,6 +149,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             writers,
             primaries: BTreeMap::new(),
             renewals: emberfs_cache::Renewals::default(),
+            cache_bound: crate::callers::BoundKeeper::default(),
             promotions: BTreeMap::new(),
             early_askers: BTreeMap::new(),
             fetched: BTreeSet::new(),

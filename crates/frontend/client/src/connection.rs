@@ -16,15 +16,15 @@ use std::time::Duration;
 use emberfs_shm::fd_passing;
 use emberfs_shm::{
     Bell, ControlView, Counter, ExecCookie, FileCall, Generation, Handshake, Outcome, Probe,
-    Published, Refusal, Request, Ringer, Sender, Waiter, Woken, now,
+    Published, Refusal, Request, Ringer, Sender, Unconfirmed, Waiter, Woken, now,
 };
-use emberfs_types::{Errno, Instant, ShardId, Version, VolumeId, WAIT_MAX};
+use emberfs_types::{Errno, Instant, ShardId, VolumeId, WAIT_MAX};
 use rustix::event::Timespec;
 use rustix::fs::{OFlags, makedev};
 use rustix::io::Errno as Raw;
 use rustix::net::{AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::net::{connect, send, socket_with};
-use rustix::process::{Signal, geteuid, kill_process};
+use rustix::process::geteuid;
 use rustix::thread::nanosleep;
 
 use crate::appends::LoggedAppend;
@@ -57,7 +57,6 @@ const BUSY_POLL_MAX: Duration = Duration::from_millis(1);
 const SLOW: u32 = 3;
 /// How long the kernel is used after a failure to connect.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
-const FAIL_STOP_MESSAGE: &[u8] = b"emberfs: killed in place of getting EIO, as `fail_stop` asks\n";
 /// How long [`Retry::Briefly`] waits. It cannot wait indefinitely, because the caller may be a
 /// signal handler that has interrupted the thread which holds the ring.
 const BUSY_MAX: Duration = Duration::from_millis(50);
@@ -102,7 +101,7 @@ pub struct ChannelSlot {
     connection: RwLock<Option<Connection>>,
     retry_at: AtomicU64,
     /// What the last connection's log said, while there is no new one to say it.
-    was_unconfirmed: AtomicBool,
+    was_unconfirmed: AtomicU64,
     /// The device of the last connection's mount.
     device: AtomicU64,
 }
@@ -112,8 +111,8 @@ impl ChannelSlot {
     /// thread is replacing the connection.
     pub fn has_unconfirmed(&self) -> Option<bool> {
         let connection = self.connection.try_read().ok()?;
-        let is_in_log = connection.as_ref().is_some_and(|it| it.sender.has_unconfirmed());
-        Some(is_in_log || self.was_unconfirmed.load(Relaxed))
+        let is_in_log = connection.as_ref().is_some_and(|it| it.sender.unconfirmed().is_set());
+        Some(is_in_log || Unconfirmed(&self.was_unconfirmed).is_set())
     }
 
     /// Does something with the connection that has a serial number, unless that has been replaced.
@@ -140,8 +139,6 @@ pub struct Connection {
     /// The user who runs the node.
     owner: u32,
     pub fail_stop: bool,
-    /// The newest version whose requests the node takes.
-    pub version: Version,
     /// Without one, the node takes no call on a path.
     _cookie: Option<ExecCookie>,
     /// Held while staging a write, because the node keeps only one staged write per channel.
@@ -257,24 +254,14 @@ impl Process {
         self.with_connection(key, |connection| self.count(connection, call(connection)))
     }
 
-    /// Kills the process, which must not see `EIO`.
-    pub fn fail_stop(&self) {
-        self.kill(FAIL_STOP_MESSAGE);
-    }
-
-    /// Says why the process must not go on, and kills it.
-    pub fn kill(&self, message: &[u8]) {
-        // Dovecot logs what its workers print.
-        let _ = rustix::io::write(rustix::stdio::stderr(), message);
-        let _ = kill_process(self.pid, Signal::KILL);
-    }
-
-    /// Notes that the program is getting an error for a change or a sync, which stands for its earlier changes too.
-    pub fn note_reported(&self, key: ChannelKey) {
+    /// Notes that the program is getting an error for a change or a sync, which stands for its earlier changes in that volume.
+    pub fn note_reported(&self, key: ChannelKey, volume: VolumeId) {
         debts::pay_for_good();
-        self.channels.get(key.index()).inspect(|it| it.was_unconfirmed.store(false, Relaxed));
+        self.channels
+            .get(key.index())
+            .inspect(|it| Unconfirmed(&it.was_unconfirmed).note_reported(volume));
         self.with_old_connection(key, |it| {
-            it.sender.note_reported();
+            it.sender.unconfirmed().note_reported(volume);
             Some(())
         });
     }
@@ -282,7 +269,7 @@ impl Process {
     /// Counts the result of one of the program's calls, and applies `fail_stop` to it.
     pub fn count<T>(&self, connection: &Connection, served: Served<T>) -> Served<T> {
         if connection.fail_stop && matches!(served, Some(Err(Errno::EIO))) {
-            self.fail_stop();
+            crate::exiting::fail_stop();
         }
         connection.sender.count(if served.is_some() { Counter::Served } else { Counter::Passed });
         served
@@ -300,8 +287,8 @@ impl Process {
         let _guards = (sys::BlockedSignals::new(), sys::NoCancellation::new());
         let mut connection = slot.connection.try_write().ok()?;
         connection.as_ref().map_or(Ok(()), Connection::finish_append).ok()?;
-        let was_unconfirmed = connection.as_ref().is_some_and(|it| it.sender.has_unconfirmed());
-        slot.was_unconfirmed.fetch_or(was_unconfirmed, Relaxed);
+        let was_unconfirmed = Unconfirmed(&slot.was_unconfirmed);
+        connection.as_ref().inspect(|it| was_unconfirmed.take_from(it.sender.unconfirmed()));
         if (connection.take().is_some() || slot.retry_at.load(Relaxed) != 0) && same.is_none() {
             // The device's number may have passed to another mount. The caller may have found this
             // one by its old path, so the present call must not go to the other mount's node.
@@ -323,9 +310,7 @@ impl Process {
         }
         let connection = connection.as_ref()?;
         slot.device.store(key.mount.device, Relaxed);
-        if slot.was_unconfirmed.swap(false, Relaxed) {
-            connection.sender.note_unconfirmed();
-        }
+        connection.sender.unconfirmed().take_from(was_unconfirmed);
         Some(())
     }
 }
@@ -371,7 +356,6 @@ impl Connection {
             key,
             channel: handshake.channel,
             fail_stop: handshake.fail_stop,
-            version: handshake.version,
             _cookie: sys::preserving_errno(|| ExecCookie::new(handshake.channel).ok()),
             staging: Mutex::new(()),
             last_append: Mutex::new(None),
@@ -516,8 +500,8 @@ impl Connection {
         }
         if outcome == Outcome::Failed(Errno::EIO) && *request != Request::Pay {
             debts::pay_for_good();
-            if is_sync || request.mutates() {
-                self.sender.note_reported();
+            if let Some(file) = request.file().filter(|_| is_sync || request.mutates()) {
+                self.sender.unconfirmed().note_reported(file.volume);
             }
         }
         outcome

@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicUsize};
 
 use emberfs_shm::{PAYMENT, Request, Terms};
-use emberfs_types::{Version, VolumeId};
+use emberfs_types::VolumeId;
 use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, open};
 use rustix::process::{Pid, test_kill_process};
 
@@ -148,9 +148,7 @@ impl Process {
         let is_paid =
             self.is_paid() || self.with_creditor(through_log).unwrap_or_else(through_guard);
         if !is_paid {
-            self.kill(MESSAGE);
-            // The first process of a pid namespace cannot kill itself.
-            sys::exit(128 + libc::SIGKILL);
+            crate::exiting::kill(MESSAGE);
         }
         self.debt.connection.store(0, SeqCst);
     }

@@ -8,14 +8,16 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::Ordering::SeqCst;
 
 use emberfs_types::{Errno, Lock};
+use rustix::process::{Signal, getpid, kill_process};
 
 use crate::connection::{CHANNELS_MAX, ChannelSlot};
 use crate::hidden::LOCK_OWNERS;
-use crate::open_file::{Descriptor, with_descriptor};
+use crate::open_file::{Descriptor, cached_stat, may_be_on_mount, with_descriptor};
 use crate::process::Process;
 use crate::{debts, sys};
 
 const MESSAGE: &[u8] = b"emberfs: killed in place of exiting with 0, since a change may be lost\n";
+const FAIL_STOP_MESSAGE: &[u8] = b"emberfs: killed in place of getting EIO, as `fail_stop` asks\n";
 
 /// Waits until the process's changes are committed, and fails if one is lost or stays in doubt.
 pub fn confirm_changes() -> Result<(), Errno> {
@@ -40,7 +42,7 @@ pub fn confirm_changes() -> Result<(), Errno> {
 pub fn check_exit(status: i32) {
     debts::pay_for_good();
     if is_success(status) && confirm_changes().is_err() {
-        kill();
+        kill(MESSAGE);
     }
 }
 
@@ -54,8 +56,8 @@ pub fn check_thread_exit(status: i32) {
 /// The same for `exit`, which would flush the streams only after this, and ignore their errors.
 pub(crate) fn check_exit_with_streams(status: i32) {
     debts::pay_for_good();
-    if is_success(status) && sys::flush_streams(crate::io::is_on_mount).is_some_and(means_loss) {
-        kill();
+    if is_success(status) && sys::flush_streams(may_be_on_any_mount).is_some_and(means_loss) {
+        kill(MESSAGE);
     }
     check_exit(status);
 }
@@ -63,7 +65,7 @@ pub(crate) fn check_exit_with_streams(status: i32) {
 /// Notes that a write or a sync through `fd` is failing with `errno`. The kernel may have made that call.
 pub fn note_failure(fd: BorrowedFd) {
     let note = |it: Descriptor| {
-        it.process.note_reported(it.key);
+        it.process.note_reported(it.key, it.file.volume);
         Some(Ok(()))
     };
     if means_loss(sys::errno()) {
@@ -79,8 +81,21 @@ const fn means_loss(errno: i32) -> bool {
     matches!(errno, libc::EIO | libc::ENOTCONN | libc::ECONNABORTED)
 }
 
-fn kill() {
-    if let Some(process) = Process::get() {
-        process.kill(MESSAGE);
-    }
+/// The mount of a stream's file may have ended, and then nothing tells it from another file system's.
+fn may_be_on_any_mount(fd: BorrowedFd) -> bool {
+    crate::io::is_on_mount(fd) || cached_stat(fd).is_none_or(|it| may_be_on_mount(&it))
+}
+
+/// Kills the process, which must not see `EIO`.
+pub(crate) fn fail_stop() -> ! {
+    kill(FAIL_STOP_MESSAGE)
+}
+
+/// Says why the process must not go on, and kills it.
+pub(crate) fn kill(message: &[u8]) -> ! {
+    // Dovecot logs what its workers print.
+    _ = rustix::io::write(rustix::stdio::stderr(), message);
+    _ = kill_process(getpid(), Signal::KILL);
+    // The first process of a pid namespace cannot kill itself.
+    sys::exit(128 + libc::SIGKILL)
 }

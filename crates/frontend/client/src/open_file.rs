@@ -157,11 +157,10 @@ impl<'a> Descriptor<'a> {
         call: impl FnOnce(&OpenFile) -> Served<T>,
     ) -> Served<T> {
         self.process.serve(self.key, |connection| {
-            let process = self.process;
             let served = call(&OpenFile { descriptor: self, connection, timeout });
             // Programs take the loss of an open file as badly as `EIO`.
             if connection.fail_stop && matches!(served, Some(Err(Errno::ESTALE))) {
-                process.fail_stop();
+                crate::exiting::fail_stop();
             }
             served
         })

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use emberfs_cache::{Identity, Source};
 use emberfs_host::Handles;
-use emberfs_shm::{Attributes, Hints, Outcome, PathCall, Slot, Start};
+use emberfs_shm::{Attributes, Hints, Outcome, PathCall, Request, Slot, Start};
 use emberfs_types::{Answer, CallId, Errno, FileId, Kind, LockOwner, Op, SetAttr, VolumeId, W_OK};
 use emberfs_walk::{Conclusion, PathOp, Place, Progress, Rights, Shortcut, Walk};
 
@@ -53,6 +53,10 @@ pub struct Job {
     pub open_flags: i32,
     /// See [`emberfs_shm::Terms::commits_itself`].
     pub commits_itself: bool,
+    /// Whether the process has asked for a change.
+    pub is_change: bool,
+    /// The volume of the step for whose answer it waits.
+    pub waits_in: Option<VolumeId>,
 }
 
 impl Server {
@@ -141,6 +145,8 @@ impl Server {
             will_list,
             open_flags: if let PathCall::Open { flags, .. } = call { flags } else { 0 },
             commits_itself: terms.commits_itself,
+            is_change: Request::Path { start, call, hints }.mutates(),
+            waits_in: None,
         })
     }
 
@@ -171,6 +177,7 @@ impl Server {
         let (process, exited) = (self.channel(id).process, self.channel(id).exited);
         // No step may pass a loss that the engine has yet to hear of (R6).
         let must_queue = exited || self.outputs.has_loss();
+        let failed_in = job.waits_in.take().filter(|_| matches!(answer, Some(Err(Errno::EIO))));
         let progress = job.walk.advance(answer, engine, must_queue);
         job.walk.deferred_in().inspect(|&volume| self.note_debt(id, volume));
         let conclusion = match progress {
@@ -200,11 +207,18 @@ impl Server {
                 if call.op.mutates() {
                     self.channel(id).begin_change(slot, call.file.volume);
                 }
+                job.waits_in = Some(call.file.volume);
                 self.submit(Awaited::Path(id, slot, job), call);
                 return;
             }
             Progress::Done(conclusion) => conclusion,
         };
+        // The library does not know in which volume a path has failed.
+        if let Some(volume) =
+            failed_in.filter(|_| job.is_change && conclusion == Conclusion::Failed(Errno::EIO))
+        {
+            self.channel(id).log.receiver.unconfirmed().note_reported(volume);
+        }
         let opened = job.walk.opened();
         self.channel(id).dentries = job.walk.take_dentries();
         // The same system call goes on through the kernel (R11).

@@ -6,7 +6,7 @@
 //! The word is set before a change returns, and cleared once the engine has nothing left of the process's.
 //! A second word does the same for the process's deferred calls, but no error ever clears that.
 
-use emberfs_types::{Answer, CallId, ProcessId};
+use emberfs_types::{Answer, CallId, ProcessId, VolumeId};
 use rustc_hash::FxHashMap;
 
 use crate::Server;
@@ -19,16 +19,16 @@ pub struct Unconfirmed {
     /// The processes whose word may be due to be cleared. [`Server::confirm`] marks the writers among them.
     processes: FxHashMap<ProcessId, bool>,
     /// The unanswered changes that processes with a channel have made through the mount.
-    mount_calls: FxHashMap<CallId, ProcessId>,
+    mount_calls: FxHashMap<CallId, (ProcessId, VolumeId)>,
     /// A word has been set since the last [`Server::confirm`].
     has_news: bool,
 }
 
 impl Server {
     /// Comes before the reply to a change that has been made.
-    pub(crate) fn note_returning_change(&mut self, process: ProcessId) {
+    pub(crate) fn note_returning_change(&mut self, process: ProcessId, volume: VolumeId) {
         for id in self.by_process.get(&process).into_iter().flatten() {
-            self.channels[id].log.receiver.note_unconfirmed();
+            self.channels[id].log.receiver.unconfirmed().add(volume);
         }
         self.await_confirmation(process);
     }
@@ -40,14 +40,16 @@ impl Server {
     }
 
     /// Notes a change through the mount that may return before its commit.
-    pub fn note_mount_change(&mut self, id: CallId, process: ProcessId) {
-        self.unconfirmed.mount_calls.insert(id, process);
+    pub fn note_mount_change(&mut self, id: CallId, process: ProcessId, volume: VolumeId) {
+        self.unconfirmed.mount_calls.insert(id, (process, volume));
     }
 
     /// Must see every answer to the mount.
     pub(crate) fn end_mount_change(&mut self, id: CallId, answer: &Answer) {
-        if let Some(process) = self.unconfirmed.mount_calls.remove(&id).filter(|_| answer.is_ok()) {
-            self.note_returning_change(process);
+        if let Some((process, volume)) =
+            self.unconfirmed.mount_calls.remove(&id).filter(|_| answer.is_ok())
+        {
+            self.note_returning_change(process, volume);
         }
     }
 

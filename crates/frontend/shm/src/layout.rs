@@ -47,8 +47,8 @@ pub const FREED: usize = 72;
 /// An [`Appended`].
 pub const APPENDED: usize = 80;
 const COUNTERS_START: usize = 128;
-/// Zero unless a change that has returned to the process may be lost, without the process having had an error since.
-/// Both ends add to it. The node clears it upon the commit, and the library upon an error.
+/// The process's [`Unconfirmed`](crate::Unconfirmed) changes. Both ends add to it, and clear it upon an error.
+/// The node also clears it upon the commit.
 pub const UNCONFIRMED: usize = 192;
 /// Zero unless a deferred call may be lost. Both ends add to it, and only the node clears it. Since version 5.
 pub const DEBTS: usize = 200;

@@ -32,6 +32,7 @@ pub mod public_socket;
 mod receiver;
 mod sender;
 mod truncation;
+mod unconfirmed;
 
 pub use control_page::{ControlPage, ControlView};
 pub use debts::{PAYMENT, Terms};
@@ -46,6 +47,7 @@ pub use protocol::*;
 pub use receiver::{Corrupt, Received, Receiver, Wakeup};
 pub use sender::{Published, Refusal, Sender, Waiter, Woken};
 pub use truncation::GUARDED_MAX;
+pub use unconfirmed::Unconfirmed;
 
 use std::time::Duration;
 

@@ -208,6 +208,16 @@ impl PathCall {
 }
 
 impl Request {
+    /// The file that it names, unless only the node can find that.
+    pub const fn file(&self) -> Option<FileId> {
+        match *self {
+            Self::Logged { file, .. }
+            | Self::LoggedAppend { file, .. }
+            | Self::File { file, .. } => Some(file),
+            Self::Path { .. } | Self::Close { .. } | Self::Cancel { .. } | Self::Pay => None,
+        }
+    }
+
     /// Whether it is a call with which an idle process may look for changes.
     pub const fn is_poll(&self) -> bool {
         match *self {

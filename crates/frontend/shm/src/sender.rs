@@ -84,7 +84,7 @@ impl Sender {
         self.publish(request, payload, None, |tail, current| {
             current == generation && !tail.has(Tail::IDLE)
         })
-        .inspect(|_| self.note_unconfirmed())
+        .inspect(|_| self.unconfirmed().add(request.file().expect("a write has a file").volume))
     }
 
     /// Forgets the last logged append, which must have been answered. Comes before logging the next.
@@ -119,19 +119,9 @@ impl Sender {
         }
     }
 
-    /// Notes that the process has a change which may be lost.
-    pub fn note_unconfirmed(&self) {
-        self.memory.u64(UNCONFIRMED).fetch_add(1, SeqCst);
-    }
-
-    /// Notes that the process is being given an error, which stands for all such changes.
-    pub fn note_reported(&self) {
-        self.memory.u64(UNCONFIRMED).store(0, SeqCst);
-    }
-
-    /// Whether it has a change that is neither known to be committed, nor followed by such an error.
-    pub fn has_unconfirmed(&self) -> bool {
-        self.memory.u64(UNCONFIRMED).load(SeqCst) != 0
+    /// The changes that have returned to the process, and may not be committed.
+    pub fn unconfirmed(&self) -> crate::Unconfirmed<'_> {
+        crate::Unconfirmed(self.memory.u64(UNCONFIRMED))
     }
 
     /// Notes that a close has been deferred.

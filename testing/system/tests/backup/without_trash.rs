@@ -21,10 +21,7 @@ fn restore(repo: &Repo) -> (Value, String) {
 /// A cluster of release 0.5 at version 2, and a repository that its command writes.
 fn at_version_2() -> (Cluster, Repo) {
     let options = ["--journal-mb=32", "--cache-mb=32", "--unfinalized"];
-    (
-        healthy(Cluster::builder(*RELEASE_0_5).options(options)),
-        Repo::in_directory_by(*RELEASE_0_5),
-    )
+    (healthy(Cluster::builder(*RELEASE_0_5).options(options)), Repo::in_directory_by(*RELEASE_0_5))
 }
 
 fn step(repo: &Repo, volume: &Path, line: &str) {

@@ -227,6 +227,7 @@ impl Table {
             ends_unseen,
             needs_search,
         };
+        self.bound_caches_by(family.file.volume);
         self.families.by_id.insert(id, family);
         id
     }
@@ -473,6 +474,7 @@ impl Callers {
     /// must be stored, unless that is done because the lock `was_lost` under an earlier daemon.
     pub fn lose_lock(&self, id: Serial, ends_unseen: bool, was_lost: bool) -> Vec<ProcessId> {
         let table = &mut *self.write();
+        table.end_caches();
         let lost = Some(table.take_serial());
         let family = table.families.get_mut(id);
         (family.lost, family.ends_unseen, family.needs_search) = (lost, ends_unseen, true);

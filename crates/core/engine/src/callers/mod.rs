@@ -12,11 +12,13 @@
 //! | [`inspections`] | the looks at processes, for what no call reveals |
 //! | [`reliance`] | which locks a call relies on, and whether it may go |
 //! | [`sessions`] | how long those locks are sure to last, their tags, and the permits to log |
+//! | [`cache_bounds`] | the end of what processes have cached, when a lock may have passed on |
 //! | [`losers`] | who has lost a lock |
 //! | [`changes`] | the unanswered changes, for which a lock's release waits |
 //!
 //! Nothing here is stored. Each shard's [`fencing`](crate::fencing) stores what the next daemon needs.
 
+mod cache_bounds;
 mod changes;
 mod events;
 mod families;
@@ -34,6 +36,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteGuard};
 use emberfs_types::Handle;
 
+pub(crate) use cache_bounds::BoundKeeper;
 pub(crate) use changes::{ChangeNumber, PendingChange, PendingChanges};
 pub use families::SharedLock;
 pub(crate) use families::{Head, Taken};
@@ -75,6 +78,7 @@ struct Table {
     families: families::Families,
     sessions: sessions::Sessions,
     losers: losers::Losers,
+    cache_bounds: Vec<emberfs_cache::CacheBound>,
 }
 
 impl Table {

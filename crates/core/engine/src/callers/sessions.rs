@@ -83,6 +83,7 @@ impl Callers {
         }
         let session = table.sessions.entry(volume);
         (session.until, session.proven) = (until.max(session.until), proven.max(session.proven));
+        table.bound_caches_again(volume);
     }
 
     /// Until when a volume's session is sure to last.

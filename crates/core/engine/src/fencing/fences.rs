@@ -332,7 +332,9 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Fails a call that a fence stands in the way of.
     pub fn admit(&mut self, call: &Call) -> Result<(), EioCause> {
-        let writes = call.op.mutates() || call.op == Op::Sync;
+        // A program takes a lock that fails for one that is busy. So a lock is refused as a read is, and reports nothing.
+        let writes =
+            (call.op.mutates() && !matches!(call.op, Op::Lock { .. })) || call.op == Op::Sync;
         let (process, volume) = (call.caller.process, call.file.volume);
         if let Some(fence) = self.missing_fence(process, volume, writes) {
             self.set_fence(Scope::Process(process, volume), fence);
@@ -520,6 +522,7 @@ impl<L: RecoveryTable> Writers<L> {
         let is_on_file = |(scope, _): (&Scope, _)| matches!(scope, Scope::Handle(it, _) if self.handles.file(*it).is_none_or(|it| it == file));
         self.fences.by_scope.contains_key(&Scope::Process(caller.process, file.volume))
             || self.is_in_doubt(&Reliant::reader(caller, file.volume))
+            || self.missing_fence(caller.process, file.volume, false).is_some()
             || self.fences.by_scope.range(handle(0)..handle(u64::MAX)).any(is_on_file)
     }
 

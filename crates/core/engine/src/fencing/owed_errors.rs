@@ -112,11 +112,7 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     /// Marks the descriptors in a volume that a loss `concerns`. An open that has yet to return is later than it.
-    pub fn owe_errors(
-        &mut self,
-        volume: VolumeId,
-        concerns: impl Fn(InodeId, Handle) -> bool,
-    ) {
+    pub fn owe_errors(&mut self, volume: VolumeId, concerns: impl Fn(InodeId, Handle) -> bool) {
         let marked = self.handles.returned_in(volume).filter(|&(inode, it)| concerns(inode, it));
         // Handles come in order, so each file's newest stays.
         for (inode, upto) in marked.collect::<BTreeMap<_, _>>() {
@@ -164,12 +160,7 @@ impl<L: RecoveryTable> Writers<L> {
         true
     }
 
-    fn track_debt(
-        &mut self,
-        file: FileId,
-        upto: Handle,
-        slot: Option<Slot>,
-    ) {
+    fn track_debt(&mut self, file: FileId, upto: Handle, slot: Option<Slot>) {
         self.forget_debt(file);
         self.owed.files.insert(file, Debt { upto, slot, told: BTreeMap::new() });
     }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Errno, Lock, LockMode, LockOwner, NodeId, Op, Reply};
+use emberfs_cache::{Batch, Cache, Generations, Loggers, OwnWrites, Validator};
+use emberfs_types::{Caller, Errno, Lock, LockMode, LockOwner, NodeId, Op, ProcessId, Reply};
 
 use crate::exits::run_both;
-use crate::rig::{A, B, D, Open, Rig, write};
+use crate::rig::{A, B, C, D, Open, Rig, write};
 
 const READ: Op = Op::Read { offset: 0, len: 100 };
 const LONG: Duration = Duration::from_secs(8);
@@ -177,17 +178,67 @@ fn a_lock_does_not_pass_on_before_its_holders_write_to_another_volume_is_committ
     }
 }
 
+/// `RD4`. The write is lost if its node is cut off. If the other copies are, it is made in the end.
 #[test]
-fn a_lock_passes_on_although_its_holders_write_to_another_volume_is_never_committed() {
-    let (mut locks, mut data, holder, writer) = holder_and_writer(A);
-    data.isolate(&[A]);
-    data.call(writer, write("lost")).unwrap();
-    let unlock = locks.begin(holder, set(LockMode::Unlocked));
-    run_both(&mut locks, &mut data, Duration::from_millis(1100));
-    assert_eq!(locks.answer(unlock), Some(Ok(Reply::Done)));
-    run_both(&mut locks, &mut data, Duration::from_secs(4));
-    let rival = locks.open(B, holder.file);
-    locks.call(rival, set(LockMode::Exclusive)).unwrap();
+fn a_lock_is_kept_for_as_long_as_its_holders_write_to_another_volume_is_in_doubt() {
+    for (node, away) in [(A, &[A][..]), (D, &[D]), (D, &[B, C])] {
+        let (mut locks, mut data, holder, writer) = holder_and_writer(node);
+        data.isolate(away);
+        data.call(writer, write("new")).unwrap();
+        let unlock = locks.begin(holder, set(LockMode::Unlocked));
+        run_both(&mut locks, &mut data, Duration::from_millis(1100));
+        assert_eq!(locks.answer(unlock), Some(Ok(Reply::Done)));
+        run_both(&mut locks, &mut data, 2 * LONG);
+        let rival = locks.open(B, holder.file);
+        assert_eq!(locks.call(rival, set(LockMode::Exclusive)), Err(Errno::EAGAIN), "{node}");
+
+        data.heal();
+        run_both(&mut locks, &mut data, LONG);
+        locks.call(rival, set(LockMode::Exclusive)).unwrap();
+    }
+}
+
+/// `RD1`. In the second round the node hears of the loss.
+#[test]
+fn a_holders_cache_of_another_volume_ends_before_its_lock_passes_on() {
+    for heals in [false, true] {
+        let (mut locks, mut data, holder, writer) = holder_and_writer(A);
+        let generations = Generations::private(&[0; _]);
+        data.caching(A, generations.clone());
+        run_both(&mut locks, &mut data, LONG);
+        let caller =
+            Caller { process: ProcessId { pid: holder.pid, started: 0 }, ..Caller::default() };
+        let (loggers, own_writes, mut cache) =
+            (Loggers::default(), OwnWrites::default(), Cache::boxed());
+        let mut is_cached = |data: &mut Rig, asks: bool| {
+            if asks {
+                let mut batch = Batch::new(data.source(A), &loggers, (&caller, 0), None, 1000);
+                batch.add_after(writer.file, &Op::GetAttr);
+                cache.insert(&batch.finish(), own_writes.count());
+            }
+            let (counters, now) = (generations.counters(), data.now());
+            cache
+                .attributes(Validator { counters, own_writes: &own_writes, now }, writer.file)
+                .is_some()
+        };
+        assert!(is_cached(&mut data, true));
+        run_both(&mut locks, &mut data, LONG);
+        assert!(is_cached(&mut data, false), "a held lock costs no entry");
+
+        locks.isolate(&[A]);
+        let rival = locks.open(D, holder.file);
+        while locks.call(rival, set(LockMode::Exclusive)).is_err() {
+            run_both(&mut locks, &mut data, Duration::from_millis(10));
+        }
+        if heals {
+            locks.heal();
+            run_both(&mut locks, &mut data, LONG);
+        }
+        // Each shard has a clock of its own here.
+        run_both(&mut locks, &mut data, Duration::ZERO);
+        assert!(!is_cached(&mut data, false), "the entry has outlived the lock");
+        assert!(!is_cached(&mut data, true), "the former holder has got a new entry");
+    }
 }
 
 /// A delivery agent writes to one volume after another. The second shard does not run at the end.

@@ -74,7 +74,7 @@ impl Shard {
                     let has_guard = self.library.has_exit_guard(process);
                     self.engine.handle_host(HostEvent::ExitGuard(process, has_guard));
                     if has_guard && !matches!(call.op, Op::Lock { .. }) {
-                        self.library.note_mount_change(id, process);
+                        self.library.note_mount_change(id, process, call.file.volume);
                     }
                 }
                 self.admit_with_handle(id, call);
