@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use emberfs_admin::standby::{Notes, PrivateNotes};
-use emberfs_types::{AdminOp, Epoch, FileId, Placement, Reply, Standby, StandbyOp, Version, VolumeId};
+use emberfs_types::{
+    AdminOp, Epoch, FileId, Placement, Reply, Standby, StandbyOp, Version, VolumeId,
+};
 
 use crate::cluster::Cluster;
 

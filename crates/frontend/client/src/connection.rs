@@ -251,7 +251,7 @@ impl Process {
         key: ChannelKey,
         call: impl FnOnce(&Connection) -> Served<T>,
     ) -> Served<T> {
-        self.with_connection(key, |connection| self.count(connection, call(connection)))
+        self.with_connection(key, |connection| connection.count(call(connection)))
     }
 
     /// Notes that the program is getting an error for a change or a sync, which stands for its earlier changes in that volume.
@@ -264,15 +264,6 @@ impl Process {
             it.sender.unconfirmed().note_reported(volume);
             Some(())
         });
-    }
-
-    /// Counts the result of one of the program's calls, and applies `fail_stop` to it.
-    pub fn count<T>(&self, connection: &Connection, served: Served<T>) -> Served<T> {
-        if connection.fail_stop && matches!(served, Some(Err(Errno::EIO))) {
-            crate::exiting::fail_stop();
-        }
-        connection.sender.count(if served.is_some() { Counter::Served } else { Counter::Passed });
-        served
     }
 
     /// The mounts are read again, unless the process is known to be in the `same` surroundings.
@@ -316,6 +307,15 @@ impl Process {
 }
 
 impl Connection {
+    /// Counts the result of one of the program's calls, and applies `fail_stop` to it.
+    pub fn count<T>(&self, served: Served<T>) -> Served<T> {
+        if self.fail_stop && matches!(served, Some(Err(Errno::EIO))) {
+            crate::exiting::fail_stop();
+        }
+        self.sender.count(if served.is_some() { Counter::Served } else { Counter::Passed });
+        served
+    }
+
     /// Connects to the node at `path`, if that is the node of a mount that `owner` has made.
     fn connect(key: ChannelKey, path: &[u8], owner: u32) -> Option<Self> {
         is_trusted(owner).then_some(())?;

@@ -139,7 +139,7 @@ impl<'a> MountPath<'a> {
                     let accepted = self.start_mount.filter(|_| served.is_some());
                     accepted.inspect(|&id| connection.cache.accept_mount(id));
                 }
-                Some(ControlFlow::Break(self.process.count(connection, served)))
+                Some(ControlFlow::Break(connection.count(served)))
             })?;
             match step {
                 ControlFlow::Break(served) => return served,

@@ -60,7 +60,9 @@ fn an_error_stands_only_for_the_changes_in_its_own_volume() {
     for (changed, stays) in [(&[own, own][..], false), (&[other], true), (&[other, own], true)] {
         let [old, new] = [0, 0].map(AtomicU64::new);
         let [old, new] = [&old, &new].map(Unconfirmed);
-        changed.iter().for_each(|&volume| old.add(volume));
+        for &volume in changed {
+            old.add(volume);
+        }
         new.take_from(old);
         assert!(new.is_set() && !old.is_set());
         new.note_reported(own);

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use emberfs_types::{Instant, ProcessId, RecoveryTable, VolumeId};
+use emberfs_types::{Instant, ProcessId, RecoveryTable, Version, VolumeId};
 
 use super::{Locker, RecoveryEntry, Slot, Writers};
 use crate::callers::{Head, Taken};

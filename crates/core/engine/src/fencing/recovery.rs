@@ -83,7 +83,7 @@ impl<L: RecoveryTable> Writers<L> {
             let slot = Slot(slot);
             let (recovery_entry, suffix) = postcard::take_from_bytes::<RecoveryEntry>(&entry)?;
             let opener = postcard::from_bytes(suffix).ok();
-            let mut completed = |locker, owner| this.complete(Locker { owner, ..locker }, suffix);
+            let completed = |locker, owner| Self::complete(Locker { owner, ..locker }, suffix);
             match recovery_entry {
                 _ if ShardId::of(recovery_entry.volume()) != shard => {}
                 RecoveryEntry::Open(handle, file) => {
@@ -176,7 +176,7 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     /// Adds what follows a lock's entry. Before version 5 all that is known is that its file was opened first.
-    fn complete(&mut self, locker: Locker, suffix: &[u8]) -> Locker {
+    fn complete(locker: Locker, suffix: &[u8]) -> Locker {
         let (thread, rest) = postcard::take_from_bytes(suffix).unwrap_or_default();
         let taken = postcard::from_bytes(rest).ok();
         let opened = Taken { at: Instant(locker.handle.unwrap_or_default().0), user: None };

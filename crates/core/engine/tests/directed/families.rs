@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Errno, FileId, Lock, LockMode, LockOwner, Name, Op, PageCacheRole, Reply};
+use emberfs_types::{
+    Errno, FileId, Lock, LockMode, LockOwner, Name, Op, PageCacheRole, Reply, Version,
+};
 
 use crate::deliveries::rename;
 use crate::exits::run_both;
