@@ -9,13 +9,13 @@ use chrono::SecondsFormat;
 use clap::{Args, Subcommand};
 use emberfs_admin::mounts;
 use emberfs_backup::{Holds, Repository};
-use emberfs_types::{TrashMark, TrashOp, VolumeId};
+use emberfs_types::{TrashMark, TrashOp, Version, VolumeId};
 use serde_json::{Value, json};
 
 use crate::backup::{Location, saved_path};
 use crate::cluster::Cluster;
 use crate::show::safe;
-use crate::{links, print, undelete};
+use crate::{links, print, status, undelete};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -167,6 +167,10 @@ fn expect_real(repository: &Repository, cluster: Option<&Cluster>, path: &Path) 
 }
 
 fn expect_honoured(cluster: &Cluster, url: &str) -> Result<()> {
+    ensure!(
+        status::ask(&cluster.config.mount)?.protocol.in_use >= Version::V5,
+        "release 0.5 ignores holds. Finish the upgrade with `emberfs finalize`"
+    );
     if cluster.config.backup.as_ref().is_none_or(|it| it.repo != url) {
         eprintln!(
             "Warning: this node's [backup] does not name {url}, so only the commands that are given that \
