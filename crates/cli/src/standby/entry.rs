@@ -125,11 +125,8 @@ pub fn persist<T>(cluster: &Cluster, volume: VolumeId, call: impl Fn() -> Result
             Ok(answer) => return Ok(answer),
             Err(error) => error,
         };
-        let errno = error.downcast_ref().copied();
         let is_removed = || matches!(cluster.map.read(volume), Ok(Some(it)) if it.is_removed());
-        if errno == Some(Errno::ENOSYS) {
-            bail!("the cluster's protocol version is too old; run `emberfs finalize`");
-        } else if volume != VolumeId::ROOT && began.elapsed() > POLL && is_removed() {
+        if volume != VolumeId::ROOT && began.elapsed() > POLL && is_removed() {
             bail!(Removed);
         } else if began.elapsed() > TIMEOUT {
             return Err(error.context("the volume does not answer; see `emberfs status --cluster`"));
