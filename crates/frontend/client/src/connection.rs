@@ -310,7 +310,7 @@ impl Connection {
     /// Counts the result of one of the program's calls, and applies `fail_stop` to it.
     pub fn count<T>(&self, served: Served<T>) -> Served<T> {
         if self.fail_stop && matches!(served, Some(Err(Errno::EIO))) {
-            crate::exiting::fail_stop();
+            crate::killing::fail_stop();
         }
         self.sender.count(if served.is_some() { Counter::Served } else { Counter::Passed });
         served

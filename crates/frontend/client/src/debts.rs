@@ -148,7 +148,7 @@ impl Process {
         let is_paid =
             self.is_paid() || self.with_creditor(through_log).unwrap_or_else(through_guard);
         if !is_paid {
-            crate::exiting::kill(MESSAGE);
+            crate::killing::kill(MESSAGE);
         }
         self.debt.connection.store(0, SeqCst);
     }

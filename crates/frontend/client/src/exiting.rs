@@ -8,16 +8,15 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::Ordering::SeqCst;
 
 use emberfs_types::{Errno, Lock};
-use rustix::process::{Signal, getpid, kill_process};
 
 use crate::connection::{CHANNELS_MAX, ChannelSlot};
 use crate::hidden::LOCK_OWNERS;
+use crate::killing::kill;
 use crate::open_file::{Descriptor, cached_stat, may_be_on_mount, with_descriptor};
 use crate::process::Process;
 use crate::{debts, sys};
 
 const MESSAGE: &[u8] = b"emberfs: killed in place of exiting with 0, since a change may be lost\n";
-const FAIL_STOP_MESSAGE: &[u8] = b"emberfs: killed in place of getting EIO, as `fail_stop` asks\n";
 
 /// Waits until the process's changes are committed, and fails if one is lost or stays in doubt.
 pub fn confirm_changes() -> Result<(), Errno> {
@@ -41,7 +40,8 @@ pub fn confirm_changes() -> Result<(), Errno> {
 /// Comes last in an exit. Any status but 0 tells of a failure already, and is kept unless a debt is lost.
 pub fn check_exit(status: i32) {
     debts::pay_for_good();
-    if is_success(status) && confirm_changes().is_err() {
+    let has_lost_stream = || Process::get().is_some_and(|it| it.has_lost_stream.load(SeqCst));
+    if is_success(status) && (has_lost_stream() || confirm_changes().is_err()) {
         kill(MESSAGE);
     }
 }
@@ -55,11 +55,30 @@ pub fn check_thread_exit(status: i32) {
 
 /// The same for `exit`, which would flush the streams only after this, and ignore their errors.
 pub(crate) fn check_exit_with_streams(status: i32) {
-    debts::pay_for_good();
-    if is_success(status) && sys::flush_streams(may_be_on_any_mount).is_some_and(means_loss) {
-        kill(MESSAGE);
+    if is_success(status) {
+        _ = flush_streams();
     }
     check_exit(status);
+}
+
+/// Flushes the streams that may be on a mount, before the C library drops their errors. Gives the last error.
+pub fn flush_streams() -> Option<i32> {
+    debts::pay_for_good();
+    let mut error = None;
+    sys::flush_streams(may_be_on_any_mount, |fd| {
+        error = Some(sys::errno());
+        note_failed_flush(fd);
+    });
+    error
+}
+
+/// Notes that a stream's buffer is lost with `errno`, in a call whose error a program cannot see or seldom looks at.
+pub fn note_failed_flush(fd: BorrowedFd) {
+    sys::preserving_errno(|| {
+        if means_loss(sys::errno()) && may_be_on_any_mount(fd) {
+            Process::get().inspect(|it| it.has_lost_stream.store(true, SeqCst));
+        }
+    });
 }
 
 /// Notes that a write or a sync through `fd` is failing with `errno`. The kernel may have made that call.
@@ -84,18 +103,4 @@ const fn means_loss(errno: i32) -> bool {
 /// The mount of a stream's file may have ended, and then nothing tells it from another file system's.
 fn may_be_on_any_mount(fd: BorrowedFd) -> bool {
     crate::io::is_on_mount(fd) || cached_stat(fd).is_none_or(|it| may_be_on_mount(&it))
-}
-
-/// Kills the process, which must not see `EIO`.
-pub(crate) fn fail_stop() -> ! {
-    kill(FAIL_STOP_MESSAGE)
-}
-
-/// Says why the process must not go on, and kills it.
-pub(crate) fn kill(message: &[u8]) -> ! {
-    // Dovecot logs what its workers print.
-    _ = rustix::io::write(rustix::stdio::stderr(), message);
-    _ = kill_process(getpid(), Signal::KILL);
-    // The first process of a pid namespace cannot kill itself.
-    sys::exit(128 + libc::SIGKILL)
 }

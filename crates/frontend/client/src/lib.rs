@@ -42,6 +42,7 @@ mod flushing;
 mod hidden;
 mod io;
 mod kept_paths;
+mod killing;
 mod locks;
 mod logging;
 mod mappings;
@@ -81,13 +82,17 @@ pub mod calls {
         is_lazy_directory, leave_to_kernel, set_close_on_exec, set_flags, was_created,
     };
     pub use crate::directory::read_entries;
-    pub use crate::exiting::{check_exit, check_thread_exit, confirm_changes, note_failure};
+    pub use crate::exiting::{
+        check_exit, check_thread_exit, confirm_changes, flush_streams, note_failed_flush,
+        note_failure,
+    };
     pub use crate::hidden::{avoid, hidden_end, is_hidden, vacate};
     pub use crate::io::{
         allocate, fstat, is_on_mount, offset, read, refresh, seek, sync, truncate, write, write_as,
     };
     pub use crate::kept_paths::keep_no_paths;
     pub use crate::kept_paths::{before_chdir, renamed};
+    pub use crate::killing::number_chosen;
     pub use crate::locks::{Conflict, flock, lock, note_kernel_lock, test_lock};
     pub use crate::mappings::{before_making_writable, map_privately};
     pub use crate::nesting::{in_call, in_call_on};

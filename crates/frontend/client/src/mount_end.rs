@@ -51,6 +51,6 @@ fn stop_if_ended(fd: RawFd) {
     let opened =
         process.mounts.open_probe(mount, &[process.directory], OFlags::PATH | OFlags::CLOEXEC);
     if opened.is_err_and(|errno| may_mean_end(errno.raw_os_error())) {
-        crate::exiting::fail_stop();
+        crate::killing::fail_stop();
     }
 }

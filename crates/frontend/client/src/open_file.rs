@@ -160,7 +160,7 @@ impl<'a> Descriptor<'a> {
             let served = call(&OpenFile { descriptor: self, connection, timeout });
             // Programs take the loss of an open file as badly as `EIO`.
             if connection.fail_stop && matches!(served, Some(Err(Errno::ESTALE))) {
-                crate::exiting::fail_stop();
+                crate::killing::fail_stop();
             }
             served
         })

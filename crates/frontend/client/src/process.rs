@@ -44,6 +44,8 @@ pub struct Process {
     pub locked: LockedFiles,
     pub debt: Debt,
     pub has_threads: AtomicBool,
+    /// A stream's buffer has been lost, and the program may not know.
+    pub has_lost_stream: AtomicBool,
     /// One of several threads has begun an `exec`. The others then make no lazy file, and lock none.
     pub may_exec: AtomicBool,
     /// A child may be running in this memory, as after `vfork`.
@@ -126,6 +128,7 @@ impl Process {
             locked,
             debt: Debt::default(),
             has_threads,
+            has_lost_stream: AtomicBool::new(false),
             may_exec: AtomicBool::new(false),
             lends_memory,
             has_private_descriptors,

@@ -382,10 +382,10 @@ unsafe extern "C" {
     fn funlockfile(stream: *mut libc::FILE);
 }
 
-/// Flushes the streams whose descriptors are wanted, and gives the last error. `fflush(NULL)` would
+/// Flushes the streams whose descriptors are wanted, and reports each failure. `fflush(NULL)` would
 /// wait for every stream, even for one that another thread is reading.
-pub fn flush_streams(is_wanted: impl Fn(BorrowedFd) -> bool) -> Option<c_int> {
-    let (_cancellation, mut error) = (NoCancellation::new(), None);
+pub fn flush_streams(is_wanted: impl Fn(BorrowedFd) -> bool, mut failed: impl FnMut(BorrowedFd)) {
+    let _cancellation = NoCancellation::new();
     // SAFETY: no stream is freed while the list is locked, and each is used only under its own lock.
     unsafe {
         _IO_list_lock();
@@ -398,7 +398,7 @@ pub fn flush_streams(is_wanted: impl Fn(BorrowedFd) -> bool) -> Option<c_int> {
                     && is_wanted(borrow(fd))
                     && libc::fflush(stream) != 0
                 {
-                    error = Some(errno());
+                    failed(borrow(fd));
                 }
                 funlockfile(stream);
             }
@@ -406,7 +406,6 @@ pub fn flush_streams(is_wanted: impl Fn(BorrowedFd) -> bool) -> Option<c_int> {
         }
         _IO_list_unlock();
     }
-    error
 }
 
 /// Memory that starts as zeros, belongs to this process, and is not inherited by a forked child.

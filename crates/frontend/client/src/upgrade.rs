@@ -61,7 +61,7 @@ fn upgrade_or(fd: RawFd, report: fn(&Lazy, Errno) -> Errno) -> Result<(), Errno>
 /// Applies `fail_stop` to the error of an upgrade, which the program is about to get.
 pub fn report(lazy: &Lazy, errno: Errno) -> Errno {
     if errno == Errno::EIO && lazy.fail_stop.load(SeqCst) {
-        crate::exiting::fail_stop();
+        crate::killing::fail_stop();
     }
     errno
 }

@@ -109,17 +109,51 @@ unsafe fn opened_stream(stream: *mut FILE) -> *mut FILE {
     stream
 }
 
+/// Flushes a stream ahead of a call that would drop its buffer at an error. Gives that error.
+unsafe fn flush(stream: *mut FILE) -> Option<c_int> {
+    unsafe extern "C" {
+        fn __fpending(stream: *mut FILE) -> usize;
+    }
+    unsafe {
+        let fd = descriptor(number_of(stream))?;
+        (__fpending(stream) > 0 && libc::fflush(stream) != 0).then(|| {
+            calls::note_failed_flush(fd);
+            *libc::__errno_location()
+        })
+    }
+}
+
+/// Copies a descriptor to a number of the program's choice.
+fn duplicate_to(old: c_int, new: c_int, next: impl FnOnce() -> c_int) -> c_int {
+    let copy = calls::duplicate(old, Number::Exactly(new), next);
+    calls::number_chosen(copy);
+    copy
+}
+
 hook!(fopen | fopen64(path: *const c_char, mode: *const c_char) -> *mut FILE, needs [(AT_FDCWD, path)],
     |next| opened_stream(past_placeholders(next, |stream| stream.is_null() && is_loop())));
 hook!(fdopen(fd: c_int, mode: *const c_char) -> *mut FILE, needs [fd], |next| new_stream(next()));
 hook!(freopen | freopen64(path: *const c_char, mode: *const c_char, stream: *mut FILE) -> *mut FILE, |next| {
     calls::upgrade_all();
+    _ = flush(stream);
+    let stream = next();
+    calls::number_chosen(number_of(stream));
+    stream
+});
+hook!(rewind(stream: *mut FILE) -> c_int, |next| {
+    _ = flush(stream);
     next()
+});
+hook!(fcloseall() -> c_int, |next| {
+    let (error, closed) = (calls::flush_streams(), next());
+    error.map_or(closed, |errno| fail(errno).into())
 });
 hook!(tmpfile | tmpfile64() -> *mut FILE, |next| new_stream(next()));
 hook!(fclose(stream: *mut FILE) -> c_int, |next| {
+    let error = flush(stream);
     calls::stream_closing(number_of(stream));
-    next()
+    let closed = next();
+    error.map_or(closed, |errno| fail(errno).into())
 });
 
 quiet_hook!(close | __close(fd: c_int) -> c_int, |next| unless_hidden(fd, || {
@@ -149,9 +183,9 @@ fn unless_hidden(fd: c_int, next: impl FnOnce() -> c_int) -> c_int {
 }
 
 quiet_hook!(dup(old: c_int) -> c_int, |next| calls::duplicate(old, Number::Lowest, next));
-hook!(dup2 | __dup2(old: c_int, new: c_int) -> c_int, |next| calls::duplicate(old, Number::Exactly(new), next));
+hook!(dup2 | __dup2(old: c_int, new: c_int) -> c_int, |next| duplicate_to(old, new, next));
 hook!(dup3(old: c_int, new: c_int, flags: c_int) -> c_int,
-    |next| if flags & !libc::O_CLOEXEC == 0 && old != new { calls::duplicate(old, Number::Exactly(new), next) } else { next() });
+    |next| if flags & !libc::O_CLOEXEC == 0 && old != new { duplicate_to(old, new, next) } else { next() });
 
 /// Makes a call that needs a real descriptor.
 fn upgraded(fd: c_int, next: impl FnOnce() -> c_int) -> c_int {

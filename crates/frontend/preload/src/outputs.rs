@@ -11,7 +11,7 @@ forward!(|_| ();
     putc fputc putchar _IO_putc putc_unlocked fputc_unlocked putchar_unlocked __overflow
     wprintf fwprintf vwprintf vfwprintf __wprintf_chk __fwprintf_chk __vwprintf_chk __vfwprintf_chk
     fputws fputws_unlocked putwc fputwc putwchar putwc_unlocked fputwc_unlocked putwchar_unlocked __woverflow
-    fflush fflush_unlocked _flushlbf fcloseall pclose
+    fflush fflush_unlocked _flushlbf pclose
     perror error error_at_line warn warnx vwarn vwarnx err errx verr verrx psignal psiginfo herror fmtmsg argp_error argp_failure
     putpwent putgrent putspent putsgent addmntent);
 forward!(|_| (); syslog vsyslog __syslog_chk __vsyslog_chk);

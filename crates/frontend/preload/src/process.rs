@@ -13,6 +13,7 @@ use crate::trampoline::forward;
 static ON_LOAD: extern "C" fn() = {
     extern "C" fn on_load() {
         calls::changes_are_reported();
+        calls::number_chosen(libc::STDERR_FILENO);
     }
     on_load
 };
