@@ -75,7 +75,9 @@ test-docs: build-tests
 	$(BEHIND) $(MAKE) --assume-old=rocksdb next
 
 test-clusters: tools build next last-release
-	EMBERFS_BUILD=$(CURDIR)/target/release $(CLUSTER_TESTS)
+	@scripts/machine-state
+	EMBERFS_BUILD=$(CURDIR)/target/release $(CLUSTER_TESTS); status=$$?; \
+	scripts/machine-state; exit $$status
 
 # The lints link nothing, so they need no RocksDB.
 lint: tools

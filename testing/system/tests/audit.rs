@@ -8,14 +8,21 @@ use tempfile::TempDir;
 
 const RIG: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../audit");
 
-/// Returns a directory that has the run's tapes and logs in `run`. They are kept if it fails.
+/// Returns a directory that has the run's tapes and logs in `run`. If it fails they are moved to a disk,
+/// since later tests need the memory.
 fn audit(plan: &str, clock: &str) -> TempDir {
     let work = tempfile::Builder::new().prefix("emberfs-audit-").tempdir_in("/dev/shm").unwrap();
     let mut run = Command::new(format!("{RIG}/run"));
     run.arg(Path::new(*EMBERFS).parent().unwrap()).arg(work.path().join("run"));
     run.args([format!("{RIG}/plans/{plan}.plan"), format!("CLOCK={clock}")]);
     let status = run.env("PYTHONDONTWRITEBYTECODE", "1").status().unwrap();
-    assert!(status.success(), "{status}: see {}", work.keep().display());
+    if !status.success() {
+        let kept = Path::new(env!("CARGO_TARGET_TMPDIR")).join(work.path().file_name().unwrap());
+        let mut tar = Command::new("tar");
+        tar.args(["--create", "--gzip", "--file"]).arg(kept.with_extension("tar.gz"));
+        _ = tar.arg("--directory").arg(work.path()).arg("run").status();
+        panic!("{status}: see {}.tar.gz", kept.display());
+    }
     work
 }
 
