@@ -103,6 +103,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [What an fsync covers on another machine](numbered-losses.md)
 - [A hot file: move the lease, or send the operation?](hot-files.md)
 - [A lock belongs to a family, and callers have one owner](lock-families.md)
+- [A suspect belongs to the family](strays.md)
 - [Fair locks that add no deadlock](lock-fairness.md)
 - [Passing a lock on without a commit](lock-handover.md)
 
@@ -741,6 +742,9 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [TL3n, TL3p and TL3q. Every closer is a head](bugs/tl3n-every-closer-is-a-head.md)
 - [TL3r. An opener from the lock's own tick](bugs/tl3r-an-opener-from-the-locks-tick.md)
 - [TL3s. A sharer that closed in a partial cut was not fenced](bugs/tl3s-a-sharer-that-leaves-late.md)
+- [TL3h, KN5, CT4, CT10, AX1, AX2 and AX9. A member that could not be traced went free](bugs/tl3h-untraced-members.md)
+- [CT9 and CT5. A family was dated wrongly](bugs/ct9-recovery-at-time-zero.md)
+- [AX6, AX4a and AX7. Many locks, and no more threads](bugs/ax6-many-locks.md)
 - [FD9. A stalled index on a full disk](bugs/fd9-a-stalled-index-on-a-full-disk.md)
 - [RO1. `roll` and `rebalance` reported more than they knew](bugs/ro1-roll-and-rebalance.md)
 - [RO3. `roll` took a crash for the reboot that it had ordered](bugs/ro3-roll-takes-a-crash-for-a-reboot.md)

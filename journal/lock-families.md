@@ -21,6 +21,7 @@ The last costs code. We had meant the engine to end below its 22,884 lines, and 
 
 ## The design
 
+Marks [no longer name ancestors](strays.md).
 [semantics.md](../docs/semantics.md#a-locks-family) has the rule, and `engine/callers/` the code.
 
 - **Births.** We first took the pidfd's inode number for the order of birth. On Linux 7.3 it comes from a batch for each processor: five children in a row got 99225, 99226, 99227, 124131 and 124132.

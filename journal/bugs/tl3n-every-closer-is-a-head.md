@@ -51,3 +51,8 @@ In 2591 an orphan without a mark wrote through a descriptor that the holder's pa
 ## Tests
 
 `directed/families.rs` has a test for each of the three ids, and one for the unmarked orphan. Case TL3q runs on real nodes.
+
+## Heads that found no room
+
+An independent check pointed out that this loses data at any version. A lock whose head finds no room now gets one entry for a head with the default id, which release 0.6 reads as a process that has gone.
+The next daemon takes every process that was born under that lock, and before itself, for a [stray](../strays.md). The children of a head that was dropped from the 16 exited ones are strays too. `directed/strays.rs` tests both.

@@ -23,3 +23,5 @@ The attack's 128 other families held, under a cut, a partial cut and a crash.
 **A wrong guess.** A test's lock seemed to be lost only if somebody closed the file in the outage. It was lost either way, but without the close the child that we asked was no member.
 
 **Tests.** Case TL3s has four shapes, which FA1 to FA4 run too. `directed/families.rs` has three tests that failed without the fix, and two that fail if a renewal frees nobody.
+
+**Version 5 was frozen without that time.** From version 6 it follows the head's entry. If it is missing, the head counts as having left in doubt, until a renewal shows otherwise.

@@ -17,6 +17,7 @@ use emberfs_fuse::{Descriptors, device_of};
 use emberfs_host::{FailStop, Processes};
 use emberfs_shm::mount_table;
 use emberfs_shm_server::is_exit_guard;
+use emberfs_types::descent::{Observed, Unknown};
 use emberfs_types::{FileId, Handle};
 
 use crate::{Error, dirs};
@@ -104,15 +105,15 @@ impl Mounts {
     }
 
     /// A process's descriptors on the ended mount through which `handle` was opened.
-    pub fn descriptors(&self, pid: u32, handle: Handle) -> Option<Descriptors> {
-        let device = self.device(handle)?;
-        let open = Descriptors::on_device(pid, device);
-        (!open.has_any() || self.may_be_ours(pid, device)).then_some(open)
+    pub fn descriptors(&self, pid: u32, handle: Handle) -> Observed<Descriptors> {
+        let Some(device) = self.device(handle) else { return Ok(None) };
+        let open = Descriptors::on_device(pid, device).known()?;
+        Ok((!open.has_any() || self.may_be_ours(pid, device)).then_some(open))
     }
 
     /// Whether a process has `file` open on the ended mount through which `handle` was opened.
-    pub fn has_open(&self, pid: u32, handle: Handle, file: FileId) -> bool {
-        self.descriptors(pid, handle).is_some_and(|open| open.has(file))
+    pub fn has_open(&self, pid: u32, handle: Handle, file: FileId) -> Result<bool, Unknown> {
+        Ok(self.descriptors(pid, handle)?.is_some_and(|open| open.has(file)))
     }
 
     /// False if the kernel shows that nothing refers to the ended mount through which `handle` was opened.

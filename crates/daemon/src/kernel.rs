@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use emberfs_engine::{Host, ProcessProbe};
 use emberfs_host::{ProcStatus, ancestry};
+use emberfs_types::descent::{Observed, Occasion, Parentage, Unknown};
 use emberfs_types::{Instant, ProcessId};
 
 #[derive(Default)]
@@ -14,48 +15,37 @@ pub struct Kernel {
     failed_marks: AtomicU64,
 }
 
-/// As [`ancestry::parent`]. The node's own processes are in no lock's family, whoever has started the node.
-pub fn parent(process: ProcessId) -> Option<ProcessId> {
-    if process.pid == std::os::unix::process::parent_id() {
-        return Some(ProcessId::default());
+/// As [`ancestry::parentage`]. The node's own processes are in no lock's family, whoever has started the node.
+pub fn parentage(process: ProcessId) -> Observed<Parentage> {
+    if [std::os::unix::process::parent_id(), std::process::id()].contains(&process.pid) {
+        return Ok(Some(Parentage::default()));
     }
-    ancestry::parent(process)
+    ancestry::parentage(process)
 }
 
 impl Host for Kernel {
-    fn parent(&self, process: ProcessId) -> Option<ProcessId> {
-        parent(process)
+    fn parentage(&self, process: ProcessId) -> Observed<Parentage> {
+        parentage(process)
     }
 
-    fn is_orphan(&self, process: ProcessId) -> bool {
-        ancestry::is_orphan(process)
-    }
-
-    fn grandparent(&self, orphan: ProcessId) -> Option<ProcessId> {
-        ancestry::grandparent(orphan)
-    }
-
-    fn mark(&self, process: ProcessId) {
-        if let Err(error) = ancestry::mark(process)
+    fn mark(&self, process: ProcessId, occasion: Occasion) -> Result<(), Unknown> {
+        if let Err(error) = ancestry::mark(process, occasion)?
             && let count = self.failed_marks.fetch_add(1, Relaxed) + 1
             && count.is_power_of_two()
         {
             tracing::warn!(
                 pid = process.pid,
                 count,
-                "cannot mark a lock's holder, so its orphans may escape its fence: {error}. \
-                 Give the node CAP_SYS_RESOURCE, and leave RLIMIT_LOCKS unlimited"
+                "cannot mark a lock's holder, so its descendants may get EIO for others' locks: {error}. \
+                 Give the node CAP_SYS_RESOURCE and CAP_DAC_OVERRIDE, and leave RLIMIT_LOCKS unlimited"
             );
         }
+        Ok(())
     }
 
-    fn mark_child(&self, child: ProcessId, parent: ProcessId) {
-        // The parent's own mark would fail too, and that is logged.
-        _ = ancestry::mark_child(child, parent);
-    }
-
+    /// If that cannot be read, no process counts as newer.
     fn newest_rank(&self) -> Option<u64> {
-        ancestry::newest_pid().map(u64::from)
+        Some(ancestry::newest_pid().unwrap_or(u32::MAX).into())
     }
 
     fn start(&self, process: ProcessId) -> Option<Instant> {
@@ -70,7 +60,7 @@ impl Host for Kernel {
     }
 
     fn is_prober(&self, process: ProcessId) -> bool {
-        parent(process).is_some_and(|it| it.pid == std::process::id())
+        matches!(parentage(process), Ok(Some(it)) if it.parent.pid == std::process::id())
     }
 }
 

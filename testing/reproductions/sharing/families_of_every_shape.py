@@ -76,7 +76,7 @@ serve(sys.argv[1])
 WORDS = set(rig.VARIANT.split("-")) - {""}
 FAULTS = {"far", "crash", "pause", "reload", "twice", "restart", "unfinalized", "library", "guest", "local"}
 SHARED, KINDS = ("flock", "ofd"), ("flock", "ofd", "posix", "file")
-MIDWAY = object()
+MIDWAY, ALONE = object(), object()
 NAMES, ARRIVALS, LINKS, SHAPES = itertools.count(), {}, [], []
 
 
@@ -134,7 +134,8 @@ def welcome(server):
 
 class Family:
     """A shape's lock and record. A shape yields for the fault, and returns the process that then writes.
-    If it yields `MIDWAY`, it goes on once the lock has passed on, and then yields for the end of the fault."""
+    If it yields `MIDWAY`, it goes on once the lock has passed on, and then yields for the end of the fault.
+    If it yields `ALONE`, all such shapes get that far before any other takes a lock. They must be defined first."""
 
     def __init__(self, cluster, top, kind, name):
         self.kind, self.name, self.top, self.head = kind, name, top, top.fork()
@@ -172,6 +173,17 @@ def member(kinds=KINDS):
 
 def stranger(kinds=KINDS):
     return lambda shape: SHAPES.append((shape, kinds, False)) or shape
+
+
+@stranger()
+def stranger_orphaned_between_two_locks(it):
+    it.take(), it.give_up()
+    master = (middle := it.head.fork()).fork()
+    middle.kill(), time.sleep(0.05)
+    yield ALONE  # An orphan is in the family of every lock that is held at its birth.
+    it.take()
+    yield
+    return master.fork()
 
 
 @member()
@@ -290,11 +302,44 @@ def orphan_that_has_had_a_lock_of_its_own(it):
 
 
 @member()
+def orphan_under_su(it):
+    child = it.take().run("su root -s /bin/sh -c", "'{} &'")
+    yield
+    return child
+
+
+@member()
+def orphan_of_another_user(it):
+    it.head.must("become(5000)")
+    child = (middle := it.take().fork()).fork()
+    middle.kill()
+    yield
+    return child
+
+
+@member()
+def orphan_below_a_subreaper_that_has_had_a_lock(it):
+    it.take(), it.give_up()
+    return (yield from orphan_below_a_subreaper(it))
+
+
+@member()
 def orphan_below_a_subreaper(it):
     it.head.must("libc.prctl(36, 1, 0, 0, 0)")
     child = (middle := it.take(it.head.fork()).fork()).fork()
     middle.kill()
     yield
+    return child
+
+
+@member(KINDS[:-1])  # The error ends a lock file's family.
+def orphan_that_its_holder_adopts_after_the_error(it):
+    it.head.must("libc.prctl(36, 1, 0, 0, 0)")
+    script = it.take().fork()
+    yield
+    it.tell(it.head), time.sleep(0.05)
+    child = script.fork()
+    script.kill()
     return child
 
 
@@ -690,15 +735,6 @@ def stranger_born_between_two_locks(it):
 
 
 @stranger()
-def stranger_orphaned_between_two_locks(it):
-    it.take(), it.give_up()
-    master = (middle := it.head.fork()).fork()
-    middle.kill(), time.sleep(0.05), it.take()
-    yield
-    return master.fork()
-
-
-@stranger()
 def stranger_born_under_an_earlier_lock(it):
     master = it.take().fork()
     it.give_up(), time.sleep(0.05), it.take()
@@ -763,8 +799,10 @@ def case():
             is_picked = ("racing" in name) == ("racing" in WORDS)
             if is_picked and all(word in name for word in WORDS - FAULTS):
                 story = shape(family := Family(cluster, top, kind, name))
-                family.is_midway = next(story) is MIDWAY
+                family.first = next(story)
                 families.append((family, story, is_member, rivals.fork()))
+    for family, story, *_ in families:
+        family.first is ALONE and next(story)
     time.sleep(0.5)
 
     if "reload" in WORDS:
@@ -785,7 +823,7 @@ def case():
         cluster.fault("resume 2")  # Until then no process can exit.
     else:
         time.sleep(1.5)
-    in_parallel(lambda it: next(it[1]), [it for it in families if it[0].is_midway])
+    in_parallel(lambda it: next(it[1]), [it for it in families if it[0].first is MIDWAY])
     if not WORDS & {"far", "crash", "pause", "restart"}:
         cluster.fault("heal 2")
     if "twice" in WORDS:

@@ -26,13 +26,15 @@ fn finds(scenario: impl Fn(u64) -> Scenario + Sync, is_it: fn(&Failure) -> bool)
 }
 
 #[test]
-fn a_daemon_that_misses_a_holders_children_is_found_out() {
-    let scenario = |seed| {
-        let mut scenario = Scenario::forking(seed);
-        scenario.setup.misreport = Some(Misreport::NoParents);
-        scenario
-    };
-    assert!(finds(scenario, |it| matches!(it, Failure::Unfenced(_))));
+fn a_daemon_that_misses_a_holders_children_or_orphans_is_found_out() {
+    for misreport in [Misreport::NoParents, Misreport::NoOrphans] {
+        let scenario = |seed| {
+            let mut scenario = Scenario::forking(seed);
+            scenario.setup.misreport = Some(misreport);
+            scenario
+        };
+        assert!(finds(scenario, |it| matches!(it, Failure::Unfenced(_))), "{misreport:?}");
+    }
 }
 
 /// Any call in an outage excuses its process's later errors. So there is one brief fault, and programs can sleep through it.

@@ -57,8 +57,10 @@ impl Arguments {
         );
         _ = emberfs_host::raise_descriptor_limit();
         let (cluster, volume) = (&Cluster::configured_in(&self.config)?, VolumeId(self.volume));
-        let process =
-            emberfs_host::ancestry::owner_of_pid(std::process::id()).context("it has no pidfd")?;
+        let process = emberfs_host::ancestry::owner_of_pid(std::process::id())
+            .ok()
+            .flatten()
+            .context("it has no pidfd")?;
         let epoch = Epoch(self.epoch);
         entry::ask(cluster, volume, StandbyOp::Follow(process, epoch))?;
         // The node knows the placement even while the map is down.

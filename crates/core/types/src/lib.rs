@@ -7,6 +7,7 @@
 
 mod call;
 mod capabilities;
+pub mod descent;
 mod eio;
 mod errno;
 mod id;

@@ -7,7 +7,9 @@ use std::path::Path;
 use std::process::Command;
 use std::{fs, io};
 
+use emberfs_host::observe;
 use emberfs_types::FileId;
+use emberfs_types::descent::Unknown;
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, statx};
 
 use crate::{Identity, identity, sys};
@@ -18,22 +20,32 @@ pub struct Descriptors {
     pid: u32,
     /// `None` if they cannot be seen.
     open: Option<Vec<(u32, FileId)>>,
+    /// That is so only for lack of memory or descriptors.
+    is_unknown: bool,
 }
 
 impl Descriptors {
     /// Reads the descriptors that a process has now.
     pub fn of(pid: u32, mount: &Path) -> Self {
-        device_of(mount).map_or(Self { pid, open: None }, |device| Self::on_device(pid, device))
+        let unseen = Self { pid, open: None, is_unknown: false };
+        device_of(mount).map_or(unseen, |device| Self::on_device(pid, device))
     }
 
     /// The same, for a mount that may have ended.
     pub fn on_device(pid: u32, device: u64) -> Self {
-        let pid = live_thread(pid);
+        let Ok(pid) = live_thread(pid) else { return Self { pid, open: None, is_unknown: true } };
         let open = match list(pid, device) {
-            Err(error) if pid != 0 && error.kind() == io::ErrorKind::NotFound => Some(Vec::new()),
-            listed => listed.ok(),
+            Err(error) if pid != 0 && error.kind() == io::ErrorKind::NotFound => {
+                Ok(Some(Vec::new()))
+            }
+            listed => observe(listed),
         };
-        Self { pid, open }
+        Self { pid, is_unknown: open.is_err(), open: open.unwrap_or_default() }
+    }
+
+    /// Fails if the listing is worth repeating.
+    pub fn known(self) -> Result<Self, Unknown> {
+        if self.is_unknown { Err(Unknown) } else { Ok(self) }
     }
 
     /// Whether the process is seen to have any.
@@ -90,15 +102,16 @@ impl Descriptors {
 }
 
 /// A thread that shows the process's descriptors. The main thread shows none once it has ended.
-fn live_thread(pid: u32) -> u32 {
-    let has_descriptors = |tid: &u32| {
-        fs::read_dir(format!("/proc/{pid}/task/{tid}/fd")).is_ok_and(|mut all| all.next().is_some())
-    };
-    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    threads
-        .filter_map(|it| it.file_name().to_str()?.parse().ok())
-        .find(has_descriptors)
-        .unwrap_or(pid)
+fn live_thread(pid: u32) -> Result<u32, Unknown> {
+    let threads =
+        observe(fs::read_dir(format!("/proc/{pid}/task")))?.into_iter().flatten().flatten();
+    for tid in threads.filter_map(|it| it.file_name().to_str()?.parse().ok()) {
+        let all = observe(fs::read_dir(format!("/proc/{pid}/task/{tid}/fd")))?;
+        if all.is_some_and(|mut all| all.next().is_some()) {
+            return Ok(tid);
+        }
+    }
+    Ok(pid)
 }
 
 /// The device number of a path's file system. No request is made of that file system.

@@ -1,89 +1,156 @@
-//! Who started a process, and when.
+//! Who started a process, and when. [`descent`](emberfs_types::descent) says how marks show that.
 //!
-//! The kernel forgets a process's parent when that exits. So a process that holds a lock gets a *mark*: its own
-//! id, in the soft `RLIMIT_LOCKS`, which Linux does not enforce and copies at each `fork` and `exec`. The mark only
-//! adds orphans to what the parents show. It needs `CAP_SYS_RESOURCE` for another user's process, and `su` resets it.
-//!
-//! A process that gets a mark keeps the one that it had inherited, in the soft `RLIMIT_RSS`, which Linux does not enforce either.
+//! A mark is kept in the soft `RLIMIT_LOCKS`, and the earlier one in the soft `RLIMIT_RSS`. Linux enforces neither, and copies
+//! both at each `fork` and `exec`. Setting them for another user's process needs `CAP_SYS_RESOURCE`.
+//! The flag is kept in the two bits of `coredump_filter` that put DAX pages in a core dump.
 
 use std::{fs, io};
 
+use emberfs_types::descent::{Flag, Mark, Marks, Observed, Occasion, Parentage, Relative, Unknown};
 use emberfs_types::{Instant, ProcessId};
 use rustix::process::{PidfdFlags, Resource, pidfd_open};
 
 use crate::proc_status::parent_pid;
-use crate::sys;
+use crate::{observe, sys};
 
-/// A mark has this in its top two bits, then [`ProcessId::started`], and then the pid.
+/// A mark has this in its top two bits, then its generation, then [`ProcessId::started`], and then the pid.
 const MARK: u64 = 1 << 62;
+const GENERATION: u64 = MARK / Mark::GENERATIONS as u64;
 const PID_BITS: u32 = 22;
 
+/// Where the flag is in `coredump_filter`. A filter that has both bits is somebody's choice, and no flag.
+const MARKED: u32 = 1 << 7;
+const UNMARKED: u32 = 1 << 8;
+
+fn no_such_process() -> io::Error {
+    io::Error::from_raw_os_error(libc::ESRCH)
+}
+
+fn owner(pid: u32) -> io::Result<ProcessId> {
+    let pidfd = pidfd_open(crate::pid(pid).ok_or_else(no_such_process)?, PidfdFlags::empty())?;
+    Ok(ProcessId { pid, started: rustix::fs::fstat(pidfd)?.st_ino })
+}
+
+/// Fails unless a process has yet to be reaped, so that what was just read by its pid is its own.
+fn confirm(process: ProcessId) -> io::Result<()> {
+    (owner(process.pid)? == process).then_some(()).ok_or_else(no_such_process)
+}
+
 /// The process that has this pid now. A thread's id gives none.
-pub fn owner_of_pid(pid: u32) -> Option<ProcessId> {
-    let pidfd = pidfd_open(crate::pid(pid)?, PidfdFlags::empty()).ok()?;
-    Some(ProcessId { pid, started: rustix::fs::fstat(pidfd).ok()?.st_ino })
+pub fn owner_of_pid(pid: u32) -> Observed<ProcessId> {
+    observe(owner(pid))
 }
 
-/// Whether a process has yet to be reaped, so that what was just read by its pid is its own.
-pub fn has_its_pid(process: ProcessId) -> bool {
-    owner_of_pid(process.pid) == Some(process)
+/// Whether a process has yet to be reaped.
+pub fn has_its_pid(process: ProcessId) -> Result<bool, Unknown> {
+    Ok(observe(confirm(process))?.is_some())
 }
 
-/// A process's parent, or for an orphan the ancestor whose mark it has. It is the default id if the
-/// parent is outside the pid namespace, and `None` if the process has ended.
-pub fn parent(process: ProcessId) -> Option<ProcessId> {
-    let read = || match parent_pid(process.pid)? {
-        0 => Some(ProcessId::default()),
-        pid => owner_of_pid(pid),
+/// A process's present parent, which is the default id if it is outside the pid namespace.
+pub fn parentage(process: ProcessId) -> Observed<Parentage> {
+    let read = || {
+        let own = relative(process, flag(process.pid)?)?;
+        let parentage = match parent_pid(process.pid)? {
+            0 => Parentage::default(),
+            // Only a flagged child needs its parent's marks at any cost.
+            pid => own.parentage(&relative(owner(pid)?, own.marks.flag)?),
+        };
+        confirm(process).map(|()| parentage)
     };
-    // If the parent ends between those two steps, the process has another by now.
-    let parent = read().or_else(read)?;
-    let inherited = match mark_on(process, Resource::Locks) {
-        Some(own) if own == process => mark_on(process, Resource::Rss),
-        other => other,
+    // If the parent ends meanwhile, the process has another by now.
+    observe(read().or_else(|_| read()).or_else(|_| read()))
+}
+
+fn relative(process: ProcessId, flag: Flag) -> io::Result<Relative> {
+    Ok(Relative { process, session: sys::session(process.pid)?, marks: marks(process.pid, flag)? })
+}
+
+fn marks(pid: u32, flag: Flag) -> io::Result<Marks> {
+    let raw = crate::pid(pid).ok_or_else(no_such_process)?;
+    let soft = |resource| sys::limit(raw, resource, None).map(|it| Some(it[0]));
+    let limits = match soft(Resource::Locks).and_then(|it| Ok([it, soft(Resource::Rss)?])) {
+        Err(error) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),
+        Err(_) if flag == Flag::Clear => [None; 2],
+        Err(_) => {
+            let text = fs::read_to_string(format!("/proc/{pid}/limits"))?;
+            let soft = |name| text.split_once(name)?.1.split_whitespace().next()?.parse().ok();
+            [soft("Max file locks"), soft("Max resident set")]
+        }
+        Ok(limits) => limits,
     };
-    let is_orphan = |&mark: &_| {
-        mark != parent
-            && mark_on(parent, Resource::Locks).is_none_or(|it| it != mark && it != parent)
+    let [mark, earlier] = limits.map(|soft| {
+        let id = soft.filter(|it| it / MARK == 1)? - MARK;
+        let (pid, started) = (id as u32 & ((1 << PID_BITS) - 1), (id % GENERATION) >> PID_BITS);
+        Some(Mark { head: ProcessId { pid, started }, generation: (id / GENERATION) as u8 })
+    });
+    Ok(Marks { mark, earlier, flag })
+}
+
+/// A process's `coredump_filter` and its path, unless the process is exiting.
+fn filter(pid: u32) -> io::Result<Option<(u32, String)>> {
+    let of_thread = |tid: &dyn std::fmt::Display| {
+        let path = format!("/proc/{tid}/coredump_filter");
+        let bits = fs::read_to_string(&path).map(|it| u32::from_str_radix(it.trim(), 16).ok());
+        match bits {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bits => Ok(bits?.map(|it| (it, path))),
+        }
     };
-    Some(inherited.filter(is_orphan).unwrap_or(parent)).filter(|_| has_its_pid(process))
-}
-
-/// Whether [`parent`] follows a mark.
-pub fn is_orphan(process: ProcessId) -> bool {
-    parent(process).is_some_and(|it| parent_pid(process.pid) != Some(it.pid))
-}
-
-/// The mark that an orphan's marked ancestor had itself inherited, unless the orphan has a mark of its own.
-pub fn grandparent(orphan: ProcessId) -> Option<ProcessId> {
-    mark_on(orphan, Resource::Locks).filter(|&it| it != orphan)?;
-    mark_on(orphan, Resource::Rss).filter(|_| has_its_pid(orphan))
-}
-
-fn mark_on(process: ProcessId, resource: Resource) -> Option<ProcessId> {
-    let [soft, _] = sys::limit(crate::pid(process.pid)?, resource, None).ok()?;
-    let (pid, started) = (soft as u32 & ((1 << PID_BITS) - 1), (soft & (MARK - 1)) >> PID_BITS);
-    (soft / MARK == 1).then_some(ProcessId { pid, started })
-}
-
-/// Marks a process, unless it has ended.
-pub fn mark(process: ProcessId) -> io::Result<()> {
-    if let Some(inherited) = mark_on(process, Resource::Locks).filter(|&it| it != process) {
-        // This fails if the hard limit is lower, and the process then does without.
-        _ = set_mark(process, Resource::Rss, inherited);
+    if let found @ Some(_) = of_thread(&pid)? {
+        return Ok(found);
     }
-    set_mark(process, Resource::Locks, process)
+    // The main thread may end long before the others.
+    let mut threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
+    threads.find_map(|it| of_thread(&it.file_name().display()).transpose()).transpose()
 }
 
-/// Gives a process that has no mark the one that it would have inherited, had its parent been marked in time.
-pub fn mark_child(child: ProcessId, parent: ProcessId) -> io::Result<()> {
-    mark_on(child, Resource::Locks)
-        .map_or_else(|| set_mark(child, Resource::Locks, parent), |_| Ok(()))
+const fn flag_in(filter: u32) -> Flag {
+    match filter & (MARKED | UNMARKED) {
+        MARKED => Flag::Marked,
+        UNMARKED => Flag::Unmarked,
+        _ => Flag::Clear,
+    }
 }
 
-fn set_mark(process: ProcessId, resource: Resource, mark: ProcessId) -> io::Result<()> {
-    let Some(pid) = crate::pid(process.pid).filter(|_| has_its_pid(process)) else { return Ok(()) };
-    let soft = MARK | mark.started << PID_BITS | u64::from(mark.pid);
+fn flag(pid: u32) -> io::Result<Flag> {
+    Ok(filter(pid)?.map_or(Flag::Clear, |it| flag_in(it.0)))
+}
+
+/// Gives a process [a head's marks](Marks::of_head), unless it has ended. The inner error says why it lacks one of them.
+pub fn mark(process: ProcessId, occasion: Occasion) -> Result<io::Result<()>, Unknown> {
+    let read = || {
+        let filter = filter(process.pid)?;
+        let old = marks(process.pid, filter.as_ref().map_or(Flag::Clear, |it| flag_in(it.0)))?;
+        confirm(process).map(|()| (old, filter))
+    };
+    let Some((old, filter)) = observe(read())? else { return Ok(Ok(())) };
+    let new = old.of_head(process, occasion);
+    let set = |resource, old, new| match new {
+        Some(mark) if new != old => set_mark(process, resource, mark),
+        _ => Ok(()),
+    };
+    let marked = set(Resource::Rss, old.earlier, new.earlier)
+        .and_then(|()| set(Resource::Locks, old.mark, new.mark));
+    let bit = if marked.is_ok() { MARKED } else { UNMARKED };
+    let flagged = filter.filter(|_| flag_in(bit) != old.flag).map_or(Ok(()), |(bits, path)| {
+        fs::write(path, (bits & !(MARKED | UNMARKED) | bit).to_string())
+    });
+    match flagged {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(Err(error)),
+        flagged => observe(flagged).map(|_| marked),
+    }
+}
+
+fn set_mark(
+    process: ProcessId,
+    resource: Resource,
+    Mark { head, generation }: Mark,
+) -> io::Result<()> {
+    let Some(pid) = crate::pid(process.pid) else { return Ok(()) };
+    let soft = MARK
+        + GENERATION * u64::from(generation)
+        + (head.started << PID_BITS)
+        + u64::from(head.pid);
     let set = |[_, hard]: [u64; 2]| sys::limit(pid, resource, Some([soft, hard]));
     match sys::limit(pid, resource, None).and_then(set) {
         Err(error) if error.raw_os_error() != Some(libc::ESRCH) => Err(error),
@@ -94,12 +161,15 @@ fn set_mark(process: ProcessId, resource: Resource, mark: ProcessId) -> io::Resu
 /// The latest time at which a process can have started. The kernel tells it only to within 10 ms.
 ///
 /// This waits for a process that is in `execve`, which may be waiting for the mount.
-pub fn birth(process: ProcessId) -> Option<Instant> {
+pub fn birth(process: ProcessId) -> Observed<Instant> {
     const TICK: u64 = 10_000_000;
-    let line = fs::read(format!("/proc/{}/stat", process.pid)).ok()?;
-    let fields = str::from_utf8(line.rsplit(|&byte| byte == b')').next()?).ok()?;
-    let ticks: u64 = fields.split_whitespace().nth(19)?.parse().ok()?;
-    has_its_pid(process).then_some(Instant((ticks + 1) * TICK))
+    let line = fs::read(format!("/proc/{}/stat", process.pid));
+    let line = observe(line.and_then(|it| confirm(process).map(|()| it)))?;
+    Ok(line.and_then(|line| {
+        let fields = str::from_utf8(line.rsplit(|&byte| byte == b')').next()?).ok()?;
+        let ticks: u64 = fields.split_whitespace().nth(19)?.parse().ok()?;
+        Some(Instant((ticks + 1) * TICK))
+    }))
 }
 
 /// The pid that the kernel has given out last.
@@ -112,48 +182,66 @@ mod tests {
     use std::io::{BufRead, BufReader, Write};
     use std::process::{Command, Stdio};
 
+    use emberfs_types::descent::Descent;
+
     use super::*;
+
+    fn id(pid: u32) -> ProcessId {
+        owner_of_pid(pid).unwrap().unwrap()
+    }
+
+    fn descent(process: ProcessId) -> Descent {
+        parentage(process).unwrap().unwrap().descent
+    }
 
     #[test]
     fn a_process_is_dated_and_traced_to_its_parent_until_it_is_reaped() {
         let before = crate::now();
         let mut child = Command::new("true").spawn().unwrap();
-        let (process, after) = (owner_of_pid(child.id()).unwrap(), crate::now());
-        assert_eq!(parent(process), owner_of_pid(std::process::id()));
-        let born = birth(process).unwrap();
+        let (process, after) = (id(child.id()), crate::now());
+        assert_eq!(parentage(process).unwrap().unwrap().parent, id(std::process::id()));
+        let born = birth(process).unwrap().unwrap();
         assert!(before <= born && born.0 <= after.0 + 10_000_000);
         child.wait().unwrap();
-        assert_eq!((parent(process), birth(process)), (None, None));
+        assert_eq!((parentage(process), birth(process)), (Ok(None), Ok(None)));
     }
 
     #[test]
-    fn an_orphan_is_traced_only_to_an_ancestor_that_was_marked_before_its_birth() {
-        let script =
-            "exec 3<&0; for _ in 1 2; do echo $(cat <&3 >/dev/null & echo $!); read _ <&4; done";
-        let (orders, mut order) = io::pipe().unwrap();
+    fn a_marked_heads_orphans_are_told_from_its_children_even_if_their_limits_are_reset() {
         let mut shell = Command::new("sh");
-        shell.args(["-c", &format!("exec 4<&2 2>/dev/null; {script}")]).stderr(orders);
-        let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-        let holder = owner_of_pid(shell.id()).unwrap();
+        shell.args([
+            "-c",
+            r#"exec 3<&0 4<&2 2>/dev/null; while read -r it <&4; do eval "$it"; done"#,
+        ]);
+        let (orders, mut order) = io::pipe().unwrap();
+        shell.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(orders);
+        let mut shell = shell.spawn().unwrap();
         let mut pids = BufReader::new(shell.stdout.take().unwrap()).lines();
-        let mut next_orphan =
-            || owner_of_pid(pids.next().unwrap().unwrap().parse().unwrap()).unwrap();
+        let mut start = |line: &str| {
+            writeln!(order, "{line}").unwrap();
+            id(pids.next().unwrap().unwrap().parse().unwrap())
+        };
+        let (child, orphan) = ("cat <&3 >&2 & echo $!", "echo $(cat <&3 >&2 & echo $!)");
 
-        let earlier = next_orphan();
-        mark(holder).unwrap();
-        order.write_all(b"\n").unwrap();
-        let later = next_orphan();
+        let elder = start(child);
+        mark(id(shell.id()), Occasion::Holding).unwrap().unwrap();
+        let all = [elder, start(child), start(orphan)];
+        assert_eq!(all.map(descent), [Descent::Direct, Descent::Direct, Descent::Orphan]);
+        let reset = start(orphan);
+        for resource in [Resource::Locks, Resource::Rss] {
+            sys::limit(crate::pid(reset.pid).unwrap(), resource, Some([u64::MAX; 2])).unwrap();
+        }
+        assert_eq!(descent(reset), Descent::Unclear);
+        // They take locks of their own, under two daemons.
+        for process in all.into_iter().chain([reset]) {
+            let before = descent(process);
+            (0..2).for_each(|_| mark(process, Occasion::Holding).unwrap().unwrap());
+            assert_eq!(descent(process), before);
+        }
+        let earlier = start(child);
+        mark(id(shell.id()), Occasion::Told).unwrap().unwrap();
+        assert_eq!([earlier, start(child)].map(descent), [Descent::Orphan, Descent::Direct]);
         drop(order);
-        let feed = shell.stdin.take();
         shell.wait().unwrap();
-        assert_ne!(parent(earlier), Some(holder));
-        assert_eq!((parent(later), is_orphan(later)), (Some(holder), true));
-        // It takes locks of its own, under two daemons.
-        mark(later).and_then(|()| mark(later)).unwrap();
-        assert_eq!((parent(later), grandparent(later)), (Some(holder), None));
-        // Its own orphans would have these marks.
-        set_mark(later, Resource::Locks, earlier).unwrap();
-        assert_eq!((parent(later), grandparent(later)), (Some(earlier), Some(holder)));
-        drop(feed);
     }
 }

@@ -28,7 +28,9 @@ pub use idle_processors::{IdleProcessors, are_some_processors_idle};
 pub use origin::Origin;
 pub use pauses::PauseCount;
 pub use proc_status::ProcStatus;
-pub use processes::{Processes, grow_descriptor_table, is_alive, pid, raise_descriptor_limit};
+pub use processes::{
+    Processes, grow_descriptor_table, is_alive, observe, pid, raise_descriptor_limit,
+};
 pub use requirements::{Unsupported, check_kernel, check_privileges, is_uring_disabled};
 pub use sys::{lower_priority, set_time_slice};
 pub use threads::ThreadState;

@@ -88,10 +88,11 @@ impl ProcStatus {
 }
 
 /// The pid of a process's parent, or 0 if that is outside the pid namespace.
-pub fn parent_pid(pid: u32) -> Option<u32> {
-    let text = fs::read(format!("/proc/{pid}/status")).ok()?;
+pub fn parent_pid(pid: u32) -> io::Result<u32> {
+    let text = fs::read(format!("/proc/{pid}/status"))?;
     let mut lines = text.split_inclusive(|&byte| byte == b'\n').skip(1);
-    lines.find_map(|line| value(line, b"PPid:"))?.parse().ok()
+    let parent = lines.find_map(|line| value(line, b"PPid:")?.parse().ok());
+    parent.ok_or_else(|| io::ErrorKind::InvalidData.into())
 }
 
 /// The value in a complete line that starts with `name`.

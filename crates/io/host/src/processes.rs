@@ -13,6 +13,7 @@ use std::mem::{self, MaybeUninit};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
+use emberfs_types::descent::{Observed, Unknown};
 use emberfs_types::{Errno, ProcessId};
 use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
@@ -205,13 +206,17 @@ const fn is_shortage(errno: i32) -> bool {
     matches!(errno, libc::EMFILE | libc::ENFILE | libc::ENOMEM)
 }
 
+/// Tells a look at a process that is worth repeating from one that has found no such process.
+pub fn observe<T>(result: io::Result<T>) -> Observed<T> {
+    match result {
+        Err(error) if error.raw_os_error().is_some_and(is_shortage) => Err(Unknown),
+        result => Ok(result.ok()),
+    }
+}
+
 /// `None` if the thread is gone.
 fn status(tid: u32) -> Result<Option<ProcStatus>, Errno> {
-    match ProcStatus::read(tid) {
-        Ok(status) => Ok(Some(status)),
-        Err(error) if error.raw_os_error().is_some_and(is_shortage) => Err(Errno::ENFILE),
-        Err(_) => Ok(None),
-    }
+    observe(ProcStatus::read(tid)).map_err(|Unknown| Errno::ENFILE)
 }
 
 #[test]

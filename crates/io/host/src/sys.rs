@@ -14,6 +14,13 @@ pub fn is_thread_of(tid: u32, pid: u32) -> bool {
     result == 0 || io::Error::last_os_error().raw_os_error() == Some(libc::EPERM)
 }
 
+/// The pid of the leader of a process's session, or 0 if that is outside the pid namespace, which rustix cannot return.
+pub fn session(pid: u32) -> io::Result<u32> {
+    // SAFETY: the argument is a plain integer.
+    u32::try_from(unsafe { libc::getsid(pid.cast_signed()) })
+        .map_err(|_| io::Error::last_os_error())
+}
+
 /// Closes a descriptor. Dropping it would discard the error of a delayed write.
 pub fn close(file: OwnedFd) -> io::Result<()> {
     // SAFETY: the descriptor is ours, and nothing uses it afterwards.

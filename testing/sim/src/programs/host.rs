@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use emberfs_engine::{Close, Host, HostEvent, Inspection, Search, SharedLock, Sighting, Unrelated};
+use emberfs_types::descent::{Descent, Observed, Occasion, Parentage, Relative, Unknown};
 use emberfs_types::{Answer, Call, CallId, Instant, NodeId, ProcessId, ShardId};
 use rand::Rng;
 
@@ -18,6 +19,9 @@ use crate::world::{Event, World};
 /// The time that a look at `/proc` waits for its thread. Its result waits about as long, and a search's far longer.
 pub const SEARCH: Duration = Duration::from_millis(2);
 
+/// How much longer a look takes if it hangs.
+const HUNG: u32 = 30;
+
 /// The start of the tick in which a process was born.
 fn earliest_birth(task: &Task) -> Instant {
     Instant(task.born.0 - task.born.0 % TICK.as_nanos() as u64)
@@ -28,6 +32,8 @@ fn earliest_birth(task: &Task) -> Instant {
 pub enum Misreport {
     /// No process has a parent, so that a lock has only its holders.
     NoParents,
+    /// Each was started by its present parent, so that a lock lacks its holders' orphans.
+    NoOrphans,
     /// Each has only just been born, so that a lock has its holders' elder children too.
     LateBirths,
 }
@@ -47,44 +53,36 @@ impl SharedTable {
     }
 }
 
-/// As `emberfs_host::ancestry::parent`.
-fn parent(table: &ProcessTable, process: ProcessId) -> Option<ProcessId> {
-    let task = table.tasks.get(&process)?;
+/// As `emberfs_host::ancestry::parentage`.
+fn parentage(table: &mut ProcessTable, process: ProcessId) -> Option<Parentage> {
+    let parent = table.tasks.get(&process)?.parent;
     if table.misreport == Some(Misreport::NoParents) {
-        return Some(ProcessId::default());
+        return Some(Parentage::default());
     }
-    let parents_mark = task.parent.and_then(|it| table.tasks[&it].mark);
-    let inherited = if task.mark == Some(process) { task.earlier_mark } else { task.mark };
-    let inherited = inherited.filter(|&it| Some(it) != task.parent);
-    let is_orphan = |&mark: &_| parents_mark.is_none_or(|it| it != mark && Some(it) != task.parent);
-    Some(inherited.filter(is_orphan).or(task.parent).unwrap_or_default())
+    let relative = |process| {
+        let Task { session, marks, .. } = table.tasks[&process];
+        Relative { process, session, marks }
+    };
+    let parent = parent.map(relative).unwrap_or_default();
+    let seen = relative(process).parentage(&parent);
+    if table.misreport == Some(Misreport::NoOrphans) {
+        return Some(Parentage { parent: seen.parent, ..Parentage::default() });
+    }
+    table.doubted.extend((seen.descent != Descent::Direct).then_some(process));
+    Some(seen)
 }
 
 impl Host for SharedTable {
-    fn parent(&self, process: ProcessId) -> Option<ProcessId> {
-        if is_program(process) { parent(&self.lock(), process) } else { Unrelated.parent(process) }
-    }
-
-    fn is_orphan(&self, process: ProcessId) -> bool {
-        let table = self.lock();
-        parent(&table, process)
-            .is_some_and(|it| it != table.tasks[&process].parent.unwrap_or_default())
-    }
-
-    fn grandparent(&self, orphan: ProcessId) -> Option<ProcessId> {
-        let table = self.lock();
-        let task = table.tasks.get(&orphan).filter(|_| table.misreport.is_none())?;
-        task.mark.filter(|&it| it != orphan).and(task.earlier_mark)
-    }
-
-    fn mark(&self, process: ProcessId) {
-        self.lock().mark(process);
-    }
-
-    fn mark_child(&self, child: ProcessId, parent: ProcessId) {
-        if let Some(task) = self.lock().markable(child) {
-            task.mark.get_or_insert(parent);
+    fn parentage(&self, process: ProcessId) -> Observed<Parentage> {
+        if !is_program(process) {
+            return Unrelated.parentage(process);
         }
+        let table = &mut *self.lock();
+        table.look().map(|()| parentage(table, process))
+    }
+
+    fn mark(&self, process: ProcessId, occasion: Occasion) -> Result<(), Unknown> {
+        self.lock().mark(process, occasion)
     }
 
     fn newest_rank(&self) -> Option<u64> {
@@ -117,7 +115,13 @@ impl Look {
     }
 }
 
-fn sight(table: &ProcessTable, process: ProcessId, locks: &[SharedLock], now: Instant) -> Sighting {
+fn sight(
+    table: &mut ProcessTable,
+    process: ProcessId,
+    locks: &[SharedLock],
+    now: Instant,
+) -> Sighting {
+    let parentage = parentage(table, process);
     let task = table.tasks.get(&process).filter(|it| !it.is_exiting);
     let has = |lock: &&SharedLock| task.is_some_and(|it| it.descriptors.contains(&lock.handle));
     let is_shared = |lock: &&SharedLock| lock.owner.is_none_or(|it| it == locks_of(lock.handle));
@@ -126,14 +130,7 @@ fn sight(table: &ProcessTable, process: ProcessId, locks: &[SharedLock], now: In
     let [shares, unshared] = [shares, unshared].map(|all| all.iter().map(|it| it.handle).collect());
     let is_late = table.misreport == Some(Misreport::LateBirths);
     let born = task.map(|it| if is_late { now } else { earliest_birth(it) + TICK });
-    Sighting {
-        process,
-        parent: parent(table, process),
-        born,
-        rank: process.started,
-        shares,
-        unshared,
-    }
+    Sighting { process, parentage, born, rank: process.started, shares, unshared }
 }
 
 /// The closes that a shard is serving. Each first drops its process's locks, and then waits for its changes.
@@ -185,18 +182,22 @@ impl Closes {
 impl World {
     pub fn look(&mut self, life: Life, shard: ShardId, look: Look) {
         let (table, now) = (self.table(life.node), self.machine(life.node).clock.read(self.now()));
-        let table = table.lock();
+        let table = &mut *table.lock();
+        // The daemon repeats a look that fails.
+        if table.look().is_err() {
+            return self.queue.after(SEARCH, Event::Look(life, shard, look));
+        }
         let (sightings, mean) = match &look {
-            Look::At(it) => (vec![sight(&table, it.process, &it.locks, now)], SEARCH),
+            Look::At(it) => (vec![sight(table, it.process, &it.locks, now)], SEARCH),
             Look::Around(it) => {
-                let all = table.tasks.keys().map(|&process| sight(&table, process, &it.locks, now));
-                (
-                    all.filter(|it| it.born.is_some()).collect(),
-                    SEARCH * self.rng.random_range(1..500),
-                )
+                let all: Vec<_> = table.tasks.keys().copied().collect();
+                let all = all.into_iter().map(|process| sight(table, process, &it.locks, now));
+                let mut found = it.narrow(all.collect());
+                found.retain(|it| it.born.is_some());
+                (found, SEARCH * self.rng.random_range(1..500))
             }
         };
-        let delay = self.about(mean);
+        let delay = self.about(if table.hangs() { mean * HUNG } else { mean });
         self.queue.after(delay, Event::Input(life, Input::Seen(shard, look, sightings)));
     }
 

@@ -23,7 +23,7 @@ use crate::world::{Event, World};
 use acts::{Act, Habits, Target, Use};
 use oracle::Oracle;
 use system_calls::SystemCall;
-use table::{PIDS, ProcessTable};
+use table::{PIDS, ProcessTable, Quirks};
 
 /// The patterns of the names of lock files.
 pub const LOCK_FILES: &[&str] = &["LockFile-*.lock"];
@@ -140,7 +140,10 @@ impl World {
         let uid = if calling == Calling::Errand { 0 } else { user };
         let started = self.next_serial().into();
         let born = self.machine(node).clock.read(self.now());
+        let seed = self.setup.plan.seed;
+        self.table(node).lock().quirks.get_or_insert_with(|| Quirks::draw(seed));
         let process = self.table(node).lock().spawn(uid, started, born);
+        self.programs.oracle.started(process, node, self.queue.now());
         self.table(node).lock().misreport = self.setup.misreport;
         // The node lacks `CAP_SYS_RESOURCE` in every other seed.
         self.table(node).lock().marks_only_root = self.setup.plan.seed % 2 == 1;
@@ -199,6 +202,9 @@ impl World {
     /// Ends a machine's programs where they stand.
     pub fn kill_programs(&mut self, node: NodeId) {
         self.programs.running.retain(|_, it| it.node != node);
+        self.programs
+            .oracle
+            .note_marks(node, &self.machines[node.0 as usize - 1].kernel.table.lock());
         self.programs.oracle.crashed(node, self.queue.now());
     }
 
@@ -216,6 +222,10 @@ impl World {
 
     /// Asks the oracle, once every program has ended.
     pub fn judge_programs(&mut self) -> Result<(), Failure> {
+        for node in self.nodes().collect::<Vec<_>>() {
+            let table = self.table(node);
+            self.programs.oracle.note_marks(node, &table.lock());
+        }
         let (oracle, outages) = (&self.programs.oracle, self.outages());
         if let Some(account) = oracle.late_change(&mut self.coverage) {
             return Err(Failure::Unfenced(account));

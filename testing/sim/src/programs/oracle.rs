@@ -7,10 +7,7 @@
 //! - No member's change lands after the lock has passed on, if the lock is lost or the change had returned
 //!   before the release. A member that has had `EIO` for a change may carry on, but only with new descriptors.
 //! - Outside an outage of its node, a process gets `EIO` only if it, or a user of its descriptor, has had
-//!   something to lose in an outage.
-//!
-//! The first rule has the limits that `docs/semantics.md` states. It leaves out an orphan that has never had the
-//! lock's descriptor or has failed to close it, and has neither its holder's mark nor another descriptor of its holder's.
+//!   something to lose in an outage. A line that goes back to a *stray* may have had any lock that is older than that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -20,7 +17,7 @@ use emberfs_history::Outage;
 use emberfs_types::{Handle, NodeId, ProcessId};
 
 use super::acts::{Act, Target, Use};
-use super::table::{Description, ProcessTable, TICK, Task};
+use super::table::{ProcessTable, TICK};
 use crate::Coverage;
 use crate::event_queue::Time;
 
@@ -41,6 +38,8 @@ struct Tenure {
     taker: ProcessId,
     /// The description that has the lock, if that is shared.
     description: Option<Handle>,
+    /// Who opened that.
+    opener: Option<ProcessId>,
     asked: Time,
     /// When the grant returned. Without one, nobody knows whether the lock was granted.
     granted: Option<Time>,
@@ -92,11 +91,15 @@ pub struct Oracle {
     deeds: Vec<Deed>,
     /// Each child's true parent, and its time of birth.
     births: BTreeMap<ProcessId, (ProcessId, Time)>,
+    /// Where and when each process was started, by init or by a fork.
+    starts: BTreeMap<ProcessId, (NodeId, Time)>,
     pub orphans: BTreeSet<ProcessId>,
+    /// The strays by their marks, some of which are no orphans.
+    doubted: BTreeSet<ProcessId>,
+    /// The nodes on which every process is a stray, since a mark has failed.
+    untraced: BTreeSet<NodeId>,
     /// When each process last had `EIO` for a change.
     told: BTreeMap<ProcessId, Time>,
-    /// No daemon may have seen these.
-    failed_closes: BTreeSet<(ProcessId, Handle)>,
     /// The numbers of the records in each log at the end.
     pub logs: BTreeMap<Target, Vec<u64>>,
 }
@@ -136,6 +139,7 @@ impl Oracle {
             node: deed.node,
             taker,
             description,
+            opener: description.map(|it| table.descriptions[&it].opener),
             asked: deed.during.start,
             granted: (!deed.has_failed).then_some(deed.during.end),
             held_until: deed.during.start,
@@ -166,7 +170,18 @@ impl Oracle {
         }
     }
 
+    pub fn started(&mut self, process: ProcessId, node: NodeId, now: Time) {
+        self.starts.insert(process, (node, now));
+    }
+
+    /// Notes where a machine's marks have been of no use.
+    pub fn note_marks(&mut self, node: NodeId, table: &ProcessTable) {
+        self.doubted.extend(&table.doubted);
+        self.untraced.extend(table.has_failed_to_mark.then_some(node));
+    }
+
     pub fn forked(&mut self, parent: ProcessId, child: ProcessId, table: &ProcessTable, now: Time) {
+        self.started(child, self.starts[&parent].0, now);
         self.births.insert(child, (parent, now));
         let mut ties = self.ties.get(&parent).cloned().unwrap_or_default();
         ties.retain(|tie| {
@@ -241,24 +256,7 @@ impl Oracle {
             if is_acknowledged && !tie.is_told && tenure.taker == deed.process {
                 tenure.held_until = deed.during.start;
             }
-            // A mark makes a process look like the holder's own child, which is free if it follows the holder's error.
-            let is_told = self.told.get(&tie.holder) > Some(&tenure.asked);
-            let is_traced = |it| {
-                let Task { mark, earlier_mark, .. } = table.tasks[&it];
-                let is_marked = [mark, earlier_mark].contains(&Some(tie.holder));
-                it == tie.holder
-                    || (is_marked && !(is_told && self.births[&it].1 > tenure.held_until))
-            };
-            let is_unseen = tenure
-                .description
-                .is_some_and(|it| self.failed_closes.contains(&(deed.process, it)));
-            let is_lent = |file: Description| table.lineage(tie.holder).any(|it| it == file.opener);
-            if table.lineage(deed.process).any(is_traced)
-                || (tenure.holders.contains_key(&deed.process) && !is_unseen)
-                || old_file.is_some_and(is_lent)
-            {
-                reliances.push(Reliance { tie, holder });
-            }
+            reliances.push(Reliance { tie, holder });
         }
         self.changes.insert(number, Change { deed: deed.clone(), is_acknowledged, reliances });
     }
@@ -269,9 +267,6 @@ impl Oracle {
         if deed.has_failed && !matches!(deed.act, Act::Open(_) | Act::Close(_) | Act::Exit) {
             self.ties.entry(deed.process).or_default().iter_mut().for_each(|it| it.is_told = true);
             self.told.insert(deed.process, deed.during.end);
-        }
-        if deed.has_failed && matches!(deed.act, Act::Close(_)) {
-            self.failed_closes.extend(deed.handle.map(|it| (deed.process, it)));
         }
         self.deeds.push(deed);
     }
@@ -341,6 +336,23 @@ impl Oracle {
         })
     }
 
+    /// Whether a process's line goes back to one that is younger than a lock, and that a node cannot trace further.
+    fn may_be_stray_of(&self, process: ProcessId, tenure: &Tenure) -> bool {
+        let line = std::iter::successors(Some(process), |it| Some(self.births.get(it)?.0));
+        let is_younger = |it: &ProcessId| {
+            let (node, born) = self.starts[it];
+            node == tenure.node && tenure.asked <= born + TICK
+        };
+        line.take_while(is_younger).any(|it| {
+            self.orphans.contains(&it)
+                || self.doubted.contains(&it)
+                || self.untraced.contains(&tenure.node)
+                // After a restart, its parent or the opener may have closed the lock's file unseen.
+                || (tenure.holders.contains_key(&it) && it != tenure.taker)
+                || self.births.get(&it).is_some_and(|it| Some(it.0) == tenure.opener && it.0 != tenure.taker)
+        })
+    }
+
     /// The first call that has failed although its process had nothing to lose in any outage.
     pub fn needless_error(&self, outages: &[Outage], coverage: &mut Coverage) -> Option<&Deed> {
         let meets_outage = |node: NodeId, start: Time, end: Time| {
@@ -364,6 +376,7 @@ impl Oracle {
             let kin = self.births.iter().filter(|&(&process, &(_, born))| {
                 self.lines_of_descent(process).any(|line| is_born_under(line, born))
             });
+            exposed.extend(self.starts.keys().filter(|&&it| self.may_be_stray_of(it, tenure)));
             exposed.extend(kin.map(|it| *it.0).chain(tenure.holders.keys().copied()));
         }
         let is_in_outage = |it: &Deed| meets_outage(it.node, it.during.start, it.during.end);

@@ -233,7 +233,7 @@ impl World {
                 trace!(self, "{process:?} becomes user {uid}");
                 let mut table = table.lock();
                 let task = table.task(process);
-                (task.uid, task.mark, task.earlier_mark) = (uid, None, None);
+                (task.uid, task.marks.mark, task.marks.earlier) = (uid, None, None);
             }
             Act::Send(target) => {
                 let Some((_, handle)) = self.descriptor(process, target) else { return };

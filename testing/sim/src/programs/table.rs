@@ -6,14 +6,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use emberfs_types::descent::{Flag, Marks, Occasion, Unknown};
 use emberfs_types::{FileId, Handle, Instant, ProcessId};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::acts::Target;
 use crate::Misreport;
 use crate::event_queue::Time;
 
 /// So few that each is reused within seconds. The workers' pids are below these.
-pub const PIDS: Range<u32> = 1 << 30..(1 << 30) + 32;
+pub const PIDS: Range<u32> = 1 << 30..(1 << 30) + 48;
 
 /// The kernel tells a process's time of birth only this exactly.
 pub const TICK: Duration = Duration::from_millis(10);
@@ -27,10 +30,12 @@ pub struct Task {
     pub descriptors: BTreeSet<Handle>,
     /// The descriptors that have been sent to its socket, and not received yet.
     pub inbox: Vec<Handle>,
-    /// Its limit on locks. A child inherits that, and `su` resets it.
-    pub mark: Option<ProcessId>,
-    /// The mark that it had before its own.
-    pub earlier_mark: Option<ProcessId>,
+    /// The pid of its session's leader. Init gives each of its children a session.
+    pub session: u32,
+    /// A child inherits them, and `su` resets all but the flag.
+    pub marks: Marks,
+    /// It adopts its orphaned descendants.
+    pub is_subreaper: bool,
     /// It has let go of its descriptors, and the kernel is closing them. It still has its children.
     pub is_exiting: bool,
     /// The daemon has a pidfd for it.
@@ -50,6 +55,25 @@ pub struct Description {
     references: u32,
 }
 
+/// How often a machine does what makes its processes hard to follow.
+pub struct Quirks {
+    rng: SmallRng,
+    subreapers: f64,
+    sessions: f64,
+    failed_looks: f64,
+    hung_looks: f64,
+}
+
+impl Quirks {
+    pub fn draw(seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut chance = |high| if rng.random_ratio(1, 3) { high } else { 0.0 };
+        let [subreapers, sessions, failed_looks, hung_looks] =
+            [0.3, 0.2, 0.1, 0.1].map(&mut chance);
+        Self { rng, subreapers, sessions, failed_looks, hung_looks }
+    }
+}
+
 #[derive(Default)]
 pub struct ProcessTable {
     pub tasks: BTreeMap<ProcessId, Task>,
@@ -57,10 +81,27 @@ pub struct ProcessTable {
     /// The daemon may not change other users' limits.
     pub marks_only_root: bool,
     pub misreport: Option<Misreport>,
+    pub quirks: Option<Quirks>,
+    /// Those whose marks have made a daemon doubt their descent.
+    pub doubted: BTreeSet<ProcessId>,
+    pub has_failed_to_mark: bool,
     last_pid: u32,
 }
 
 impl ProcessTable {
+    fn happens(&mut self, chance: impl Fn(&Quirks) -> f64) -> bool {
+        self.quirks.as_mut().is_some_and(|it| it.rng.random::<f64>() < chance(it))
+    }
+
+    /// Fails as a look at `/proc` does for lack of descriptors.
+    pub fn look(&mut self) -> Result<(), Unknown> {
+        if self.happens(|it| it.failed_looks) { Err(Unknown) } else { Ok(()) }
+    }
+
+    pub fn hangs(&mut self) -> bool {
+        self.happens(|it| it.hung_looks)
+    }
+
     pub fn task(&mut self, process: ProcessId) -> &mut Task {
         self.tasks.get_mut(&process).expect("it has not been reaped")
     }
@@ -74,8 +115,9 @@ impl ProcessTable {
             uid,
             descriptors,
             inbox,
-            mark: None,
-            earlier_mark: None,
+            session: 0,
+            marks: Marks::default(),
+            is_subreaper: false,
             is_exiting: false,
             is_watched: false,
         };
@@ -90,30 +132,38 @@ impl ProcessTable {
         self.insert(child, started)
     }
 
-    fn insert(&mut self, task: Task, started: u64) -> ProcessId {
+    fn insert(&mut self, mut task: Task, started: u64) -> ProcessId {
         let mut pids = (self.last_pid.max(PIDS.start)..PIDS.end).skip(1).chain(PIDS);
-        let is_free = |&pid: &u32| self.tasks.keys().all(|it| it.pid != pid);
+        let is_free =
+            |&pid: &u32| self.tasks.iter().all(|it| it.0.pid != pid && it.1.session != pid);
         self.last_pid = pids.find(is_free).expect("there are fewer processes than pids");
         let process = ProcessId { pid: self.last_pid, started };
+        if task.parent.is_none() || self.happens(|it| it.sessions) {
+            task.session = process.pid;
+        }
+        task.is_subreaper = self.happens(|it| it.subreapers);
         self.tasks.insert(process, task);
         process
     }
 
-    /// Removes a process whose descriptors are closed. Init adopts its children.
+    /// Removes a process whose descriptors are closed. The nearest subreaper adopts its children, or else init.
     pub fn reap(&mut self, process: ProcessId) -> Task {
-        self.tasks.values_mut().for_each(|task| _ = task.parent.take_if(|it| *it == process));
+        let reaper = self.lineage(process).skip(1).find(|it| self.tasks[it].is_subreaper);
+        for task in self.tasks.values_mut().filter(|it| it.parent == Some(process)) {
+            task.parent = reaper;
+        }
         self.tasks.remove(&process).expect("it is reaped once")
     }
 
-    /// A process, if the node may set its limits.
-    pub fn markable(&mut self, process: ProcessId) -> Option<&mut Task> {
-        self.tasks.get_mut(&process).filter(|it| it.uid == 0 || !self.marks_only_root)
-    }
-
-    pub fn mark(&mut self, process: ProcessId) {
-        if let Some(task) = self.markable(process).filter(|it| it.mark != Some(process)) {
-            task.earlier_mark = task.mark.replace(process).or(task.earlier_mark);
+    /// As `emberfs_host::ancestry::mark`.
+    pub fn mark(&mut self, process: ProcessId, occasion: Occasion) -> Result<(), Unknown> {
+        self.look().inspect_err(|Unknown| self.has_failed_to_mark = true)?;
+        match self.tasks.get_mut(&process) {
+            Some(task) if task.uid != 0 && self.marks_only_root => task.marks.flag = Flag::Unmarked,
+            Some(task) => task.marks = task.marks.of_head(process, occasion),
+            None => {}
         }
+        Ok(())
     }
 
     pub fn children(&self, parent: ProcessId) -> impl Iterator<Item = ProcessId> {

@@ -4,7 +4,7 @@
 //! and the processes that were born of a head while that had the lock. A node that is cut off cannot tell whether such
 //! a process is doing the holder's work, so it takes it that it is. A head that is an orphan, or whose parent is no
 //! head, may have been born of one. So it stays a member after its close if it is younger than the lock.
-//! Any head stays one if the lock may have passed on before it let go.
+//! Any head stays one if the lock may have passed on before it let go. [Strays](super::ties) are members too.
 //!
 //! A head's part ends when it unlocks, closes the file or exits. Nobody born after that is a member, so one lost lock
 //! cannot fence a service for ever. Nor are the children that a head starts once it has been told of the loss.
@@ -13,6 +13,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use emberfs_types::descent::Occasion;
 use emberfs_types::{FileId, Handle, Instant, ProcessId, VolumeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -45,6 +46,7 @@ pub(crate) struct Taken {
     pub user: Option<u32>,
 }
 
+#[expect(clippy::struct_excessive_bools, reason = "they are independent")]
 pub(super) struct Family {
     /// For a lock file, its directory.
     pub file: FileId,
@@ -63,9 +65,17 @@ pub(super) struct Family {
     ends_unseen: bool,
     /// It has been lost, or has lost a head, since the last search began.
     pub needs_search: bool,
+    /// A sharer that the node has never seen may have had the lock until then, as well as while it is `shared`.
+    pub open_until: Instant,
+    /// Every process that was born until then is a stray to it, since a head has gone unmarked or unstored.
+    pub untraced_until: Instant,
+    /// An earlier daemon has fenced the strays that were born until then.
+    pub spared: Instant,
+    /// An earlier daemon has had the lock, so a head may have closed its file unseen.
+    pub is_recalled: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Head {
     pub process: ProcessId,
     /// Those born of it later are no members.
@@ -88,7 +98,7 @@ pub(crate) struct Head {
     pub spared: Instant,
     /// When it last closed or unlocked the file. Its earlier calls still rely on the lock.
     #[serde(skip)]
-    left: Serial,
+    pub left: Serial,
 }
 
 /// The [newest process](Host::newest_rank) at two of a head's times, if its lock was then lost or in doubt.
@@ -97,6 +107,13 @@ pub(crate) struct Head {
 pub(crate) struct Ranks {
     pub until: Option<u64>,
     pub told: Option<u64>,
+}
+
+impl Head {
+    /// A process that has the lock.
+    pub fn new(process: ProcessId) -> Self {
+        Self { process, until: Instant::NEVER, told: Instant::NEVER, ..Self::default() }
+    }
 }
 
 impl Family {
@@ -177,9 +194,20 @@ pub(super) struct SharedLocks {
     pub inspections: u32,
 }
 
+/// The families of all of a volume's locks.
+#[derive(Default)]
+pub(super) struct VolumeLocks {
+    /// By when each was taken.
+    pub by_age: BTreeSet<(Instant, Serial)>,
+    pub lost: usize,
+}
+
 #[derive(Default)]
 pub(super) struct Families {
     pub by_id: BTreeMap<Serial, Family>,
+    pub by_volume: BTreeMap<VolumeId, VolumeLocks>,
+    /// Those that have an [`Family::untraced_until`].
+    pub untraced: BTreeSet<Serial>,
     pub shared: BTreeMap<VolumeId, SharedLocks>,
     /// Those that only [outlast an exit](Callers::keep_after_exit).
     kept: Vec<(ProcessId, Serial)>,
@@ -188,6 +216,16 @@ pub(super) struct Families {
 impl Families {
     pub fn get_mut(&mut self, id: Serial) -> &mut Family {
         self.by_id.get_mut(&id).expect("a family outlasts the uses of its id")
+    }
+
+    pub fn has_lost(&self, volume: VolumeId) -> bool {
+        self.by_volume.get(&volume).is_some_and(|it| it.lost > 0)
+    }
+
+    fn set_untraced(&mut self, id: Serial, until: Instant) {
+        let family = self.get_mut(id);
+        (family.untraced_until, family.needs_search) = (until.max(family.untraced_until), true);
+        self.untraced.insert(id);
     }
 
     pub fn set_shared(&mut self, id: Serial, lock: Option<SharedLock>) {
@@ -226,9 +264,14 @@ impl Table {
             closed,
             ends_unseen,
             needs_search,
+            open_until: Instant::default(),
+            untraced_until: Instant::default(),
+            spared: Instant::default(),
+            is_recalled: false,
         };
         self.bound_caches_by(family.file.volume);
         self.families.by_id.insert(id, family);
+        self.families.by_volume.entry(file.volume).or_default().by_age.insert((origin.at, id));
         id
     }
 
@@ -243,23 +286,24 @@ impl Table {
             Err(at) => {
                 let is_done = record.loss.was_told_of(id);
                 let (until, rank) = if is_done { record.loss.told } else { (Instant::NEVER, None) };
-                let (told, (left, searched, spared, is_opener)) = (until, Default::default());
                 let ranks = Ranks { until: rank, told: rank };
-                let head = Head {
-                    process,
-                    until,
-                    is_done,
-                    told,
-                    searched,
-                    ranks,
-                    is_opener,
-                    left_in_doubt: None,
-                    spared,
-                    left,
-                };
+                let head = Head { until, is_done, told: until, ranks, ..Head::new(process) };
                 family.heads.insert(at, head);
-                record.leads.push(id);
+                let lead = (family.file.volume, id);
+                record.leads.insert(record.leads.partition_point(|it| *it < lead), lead);
             }
+        }
+    }
+
+    /// Marks a head. If that fails, nothing would show whose orphans are whose.
+    pub(super) fn mark_head(
+        &mut self,
+        id: Serial,
+        (head, occasion): (ProcessId, Occasion),
+        host: &dyn Host,
+    ) {
+        if self.processes.mark(head, occasion, host).is_err() {
+            self.families.set_untraced(id, Instant::NEVER);
         }
     }
 
@@ -276,8 +320,8 @@ impl Table {
     pub(super) fn remove_head(&mut self, id: Serial, process: ProcessId) {
         let family = self.families.get_mut(id);
         _ = family.place(process).map(|at| family.heads.remove(at));
-        let record = self.processes.get_mut(process).expect("a head has a record");
-        record.leads.retain(|it| *it != id);
+        let leads = &mut self.processes.get_mut(process).expect("a head has a record").leads;
+        _ = leads.binary_search(&(family.file.volume, id)).map(|at| leads.remove(at));
         self.processes.release(process);
     }
 
@@ -296,13 +340,21 @@ impl Table {
         for head in std::mem::take(&mut self.families.get_mut(id).heads) {
             self.remove_head(id, head.process);
         }
-        self.families.by_id.remove(&id);
+        let Families { by_id, by_volume, untraced, .. } = &mut self.families;
+        let Family { file, taken, lost, .. } = by_id.remove(&id).expect("it was just used");
+        let all = by_volume.get_mut(&file.volume).expect("each family is listed");
+        all.by_age.remove(&(taken.at, id));
+        all.lost -= usize::from(lost.is_some());
+        if all.by_age.is_empty() {
+            by_volume.remove(&file.volume);
+        }
+        untraced.remove(&id);
     }
 
     /// The families of which a process is a head.
     pub(super) fn led_by(&self, process: ProcessId) -> impl Iterator<Item = (Serial, &Family)> {
         let leads = self.processes.get(process).into_iter().flat_map(|it| &it.leads);
-        leads.map(|id| (*id, &self.families.by_id[id]))
+        leads.map(|(_, id)| (*id, &self.families.by_id[id]))
     }
 
     /// Whether a lock may have passed on while a head that has left still had it. A renewal can show that it had not.
@@ -317,11 +369,14 @@ impl Table {
     /// Notes that a head has been told of the loss of its locks.
     pub(super) fn note_head_told(&mut self, process: ProcessId, now: Instant, host: &dyn Host) {
         let lost = self.led_by(process).filter(|it| it.1.lost.is_some()).map(|it| it.0);
+        let mut marking = None;
         for id in lost.collect::<Vec<_>>() {
             let family = self.families.get_mut(id);
             let ends_unseen = family.ends_unseen;
             let head = family.head_mut(process).expect("it leads the family");
-            if head.told == Instant::NEVER {
+            // Without a new mark its later children stay members.
+            let mark = || self.processes.mark(process, Occasion::Told, host);
+            if head.told == Instant::NEVER && marking.get_or_insert_with(mark).is_ok() {
                 (head.told, head.ranks.told) = (now, host.newest_rank());
             }
             if ends_unseen {
@@ -350,6 +405,8 @@ impl Table {
             };
             if family.lost.is_none() && exited().count() >= EXITED_HEADS_MAX {
                 let least_missed = exited().min_by_key(worth).expect("there are many");
+                self.processes.get_mut(least_missed).expect("it is a head").is_dropped_head = true;
+                family.open_until = now + BIRTH_TICK;
                 self.remove_head(id, least_missed);
             }
         }
@@ -379,14 +436,15 @@ impl Callers {
         if let Some(taker) = taker {
             family.head_mut(taker).into_iter().for_each(|it| it.is_done = false);
             table.add_head(id, taker, self.host());
-            table.processes.mark(taker, self.host());
+            table.mark_head(id, (taker, Occasion::Holding), self.host());
         }
         id
     }
 
     /// Marks the opener of a locked file, which is probably a head that has yet to be found.
     pub fn mark(&self, opener: ProcessId) {
-        self.write().processes.mark(opener, self.host());
+        // If this fails, its children are still marked when they close the file.
+        _ = self.write().processes.mark(opener, Occasion::Holding, self.host());
     }
 
     /// Forgets a lock that has been released.
@@ -437,6 +495,20 @@ impl Callers {
         self.write().families.get_mut(id).is_at_large = true;
     }
 
+    /// Notes that an earlier daemon, which ended before `now`, did not know or store all of a family's heads.
+    pub fn note_untraced(&self, id: Serial, now: Instant) {
+        self.write().families.set_untraced(id, now + BIRTH_TICK);
+    }
+
+    pub fn is_untraced(&self, id: Serial) -> bool {
+        self.read().families.untraced.contains(&id)
+    }
+
+    /// Notes that a lock's file may have been closed, unseen, at any time until `now`.
+    pub fn note_unseen_closes(&self, id: Serial, now: Instant) {
+        self.write().families.get_mut(id).open_until = now + BIRTH_TICK;
+    }
+
     /// The heads of a family that must be stored.
     pub fn heads_to_store(&self, id: Serial) -> Vec<Head> {
         let family = &self.read().families.by_id[&id];
@@ -453,12 +525,12 @@ impl Callers {
     pub fn recall_head(&self, id: Serial, stored: Head) {
         let (Head { process, searched, .. }, mut table) = (stored, self.write());
         table.add_head(id, process, self.host());
-        table.processes.watch(process, self.host()).is_orphan |= self.host().is_orphan(process);
         if stored.until < Instant::NEVER {
             table.note_leaving(id, process, stored.is_done, stored.until);
         }
         let family = table.families.get_mut(id);
         let is_taker = family.taker == Some(process);
+        (family.spared, family.is_recalled) = (family.spared.max(searched), true);
         let head = family.head_mut(process).expect("it was just added");
         *head = Head {
             until: head.until,
@@ -485,13 +557,15 @@ impl Callers {
         let all = family.heads.iter().map(|it| it.process);
         // The exit of an earlier daemon's head has yet to be reported.
         let has_gone =
-            |it| !family.is_held_by(it, Serial::LATEST) && self.host().parent(it).is_none();
+            |it| !family.is_held_by(it, Serial::LATEST) && self.host().parentage(it) == Ok(None);
         let (mut heads, exited): (Vec<_>, Vec<_>) =
             all.partition(|&it| table.processes.is_watched(it) && !has_gone(it));
         heads.retain(|&it| family.is_held_by(it, Serial::LATEST));
         let fence = (self.newest(), Some(family.file.volume));
-        if let Some(lock) = family.shared {
-            table.families.shared.entry(lock.file.volume).or_default().lost += 1;
+        let (volume, is_shared) = (family.file.volume, family.shared.is_some());
+        table.families.by_volume.entry(volume).or_default().lost += 1;
+        if is_shared {
+            table.families.shared.entry(volume).or_default().lost += 1;
         }
         for &head in &heads {
             if was_lost {
@@ -512,7 +586,7 @@ impl Callers {
         table.families.set_shared(id, None);
         let family = table.families.get_mut(id);
         family.heads.iter_mut().for_each(|it| it.until = it.until.min(now));
-        family.needs_search = true;
+        (family.open_until, family.needs_search) = (now + BIRTH_TICK, true);
     }
 
     /// Whether a process holds or shares a lock in any volume but `except`.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use emberfs_types::descent::{Observed, Occasion, Parentage, Unknown};
 use emberfs_types::{FileId, Handle, Instant, LockOwner, ProcessId, VolumeId};
 
 use super::{Inspection, Search, Sighting};
@@ -10,25 +11,11 @@ use crate::{CommitWait, Drain, QueueHead, RefusedRead};
 /// Answers questions about processes at once. What could wait for a process is asked by an
 /// [`Output`](crate::Output) instead, and answered by a [`HostEvent`].
 pub trait Host: Send + Sync {
-    /// The process that started this one. For an orphan that has inherited a [mark](Self::mark), that is the
-    /// marked process. It is the default id at the top of the tree, and `None` if the process has ended.
-    fn parent(&self, process: ProcessId) -> Option<ProcessId>;
+    /// A process's present parent, and whether that has started it.
+    fn parentage(&self, process: ProcessId) -> Observed<Parentage>;
 
-    /// Whether it is only by a mark that a process has its [parent](Self::parent).
-    fn is_orphan(&self, _: ProcessId) -> bool {
-        false
-    }
-
-    /// For an orphan whose [parent](Self::parent) is a marked process that has ended: the mark that this had inherited.
-    fn grandparent(&self, _orphan: ProcessId) -> Option<ProcessId> {
-        None
-    }
-
-    /// Marks a process, so that its later descendants can be traced to it when their parents have ended.
-    fn mark(&self, process: ProcessId);
-
-    /// Gives a process its parent's mark, unless it has some mark already.
-    fn mark_child(&self, _child: ProcessId, _parent: ProcessId) {}
+    /// Gives a process [a head's marks](emberfs_types::descent::Marks::of_head), so that its later orphans are known for such.
+    fn mark(&self, process: ProcessId, occasion: Occasion) -> Result<(), Unknown>;
 
     /// The [rank](Sighting::rank) of the machine's newest process.
     fn newest_rank(&self) -> Option<u64> {
@@ -101,11 +88,13 @@ pub enum HostEvent {
 pub struct Unrelated;
 
 impl Host for Unrelated {
-    fn parent(&self, _: ProcessId) -> Option<ProcessId> {
-        Some(ProcessId::default())
+    fn parentage(&self, _: ProcessId) -> Observed<Parentage> {
+        Ok(Some(Parentage::default()))
     }
 
-    fn mark(&self, _: ProcessId) {}
+    fn mark(&self, _: ProcessId, _: Occasion) -> Result<(), Unknown> {
+        Ok(())
+    }
 
     fn start(&self, process: ProcessId) -> Option<Instant> {
         Some(Instant(process.started))

@@ -10,12 +10,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use emberfs_types::descent::{Descent, Occasion, Parentage};
 use emberfs_types::{FileId, Handle, Instant, ProcessId, VolumeId};
 use smallvec::SmallVec;
 
 use super::families::{Family, Head};
 use super::processes::Process;
-use super::reliance::Tie;
+use super::ties::Tie;
 use super::{Callers, Host, Reliant, Serial, SharedLock, Table};
 use crate::Output;
 
@@ -40,16 +41,44 @@ pub struct Inspection {
     asked: Option<(Serial, Instant)>,
 }
 
-/// Asks for a [`Sighting`] of each process that has one of some open files or is one of some heads, and of all their descendants.
+/// Asks for a [`Sighting`] of each process that has one of some open files, is one of some heads or may be an orphan,
+/// and of all their descendants.
 #[derive(Clone, Debug)]
 pub struct Search {
     /// The open files.
     pub locks: Vec<SharedLock>,
-    /// The heads, and those known to descend from them, in order.
+    /// The heads and the strays, and those known to descend from them, in order.
     pub heads: Vec<ProcessId>,
+    /// Any process may be a member.
+    wants_all: bool,
     /// Each family, and whether it could gain no more members.
     families: BTreeMap<Serial, bool>,
     asked: Instant,
+}
+
+impl Search {
+    /// Picks what is asked for from the sightings of all processes, which need not be dated yet.
+    pub fn narrow(&self, all: Vec<Sighting>) -> Vec<Sighting> {
+        let links: BTreeSet<_> =
+            all.iter().filter_map(|it| Some((it.parentage?.parent, it.process))).collect();
+        let is_wanted = |it: &&Sighting| {
+            self.wants_all
+                || !(it.shares.is_empty() && it.unshared.is_empty())
+                || it.parentage.is_some_and(|it| it.descent != Descent::Direct)
+        };
+        let mut left: Vec<_> = all.iter().filter(is_wanted).map(|it| it.process).collect();
+        left.extend(&self.heads);
+        let mut all: BTreeMap<_, _> = all.into_iter().map(|it| (it.process, it)).collect();
+        let (mut visited, mut found) = (BTreeSet::new(), Vec::new());
+        while let Some(process) = left.pop() {
+            if visited.insert(process) {
+                found.extend(all.remove(&process));
+                let children = links.range((process, ProcessId::default())..);
+                left.extend(children.take_while(|it| it.0 == process).map(|it| it.1));
+            }
+        }
+        found
+    }
 }
 
 /// What the host has seen of a process.
@@ -57,8 +86,8 @@ pub struct Search {
 pub struct Sighting {
     /// The process.
     pub process: ProcessId,
-    /// See [`Host::parent`]. Only a search needs it.
-    pub parent: Option<ProcessId>,
+    /// See [`Host::parentage`]. Only a search needs it.
+    pub parentage: Option<Parentage>,
     /// The latest time at which it can have started. `None` if it had already let go of its descriptors.
     pub born: Option<Instant>,
     /// Orders the births within one tick. It may wrap, as pids do.
@@ -114,7 +143,8 @@ impl Table {
         };
         let kin = self.processes.lineage(call.process).chain(opener);
         let stale: SmallVec<[_; 8]> = kin.filter(is_stale).collect();
-        let locks = self.families.shared.get(&volume);
+        let has_all = ties.iter().any(|it| it.2 == Tie::All && it.1.file.volume == volume);
+        let locks = self.families.shared.get(&volume).filter(|_| !has_all);
         let may_skip = !call.is_change && lapse.is_none() && locks.is_some_and(|it| it.lost == 0);
         let first = stale.iter().map(|it| if may_skip { it.1.looks.asked.0 } else { Serial(0) });
         let ids = first.min().zip(locks).map(|(first, it)| it.ids.range(first..=call.arrived));
@@ -194,7 +224,7 @@ impl Table {
         for (id, lock) in locks.collect::<Vec<_>>() {
             if seen.shares.contains(&lock.handle) {
                 self.add_head(id, seen.process, host);
-                self.processes.mark(seen.process, host);
+                self.mark_head(id, (seen.process, Occasion::Holding), host);
                 shared.push(id);
             } else if lock.owner.is_some() && seen.unshared.contains(&lock.handle) {
                 self.unshare(id);
@@ -211,6 +241,7 @@ impl Callers {
         let Some(Process { looks, .. }) = table.processes.get_mut(process) else { return false };
         looks.asked = inspection.asked.unwrap_or(looks.asked);
         (looks.is_under_way, looks.was_too_late) = (false, seen.born.is_none());
+        table.processes.add(process, |it| self.host().parentage(it));
         let mut has_lost = false;
         for id in table.sight(seen, self.host()) {
             has_lost |= table.families.by_id[&id].lost.is_some()
@@ -222,8 +253,7 @@ impl Callers {
     /// Notes that a process is closing a descriptor for a lock's open file, which makes it a head until now.
     /// Returns whether it has yet to be fenced.
     ///
-    /// It gets no mark of its own, which would hide from its later orphans the head that it descends from. If the lock
-    /// is lost, it is fenced only if others may have its descriptors. It may be a child that is only starting a program.
+    /// If the lock is lost, it is fenced only if others may have its descriptors. It may be a child that is only starting a program.
     pub fn note_close(
         &self,
         id: Serial,
@@ -245,11 +275,14 @@ impl Callers {
             table.add_head(id, process, host);
             let head = table.families.get_mut(id).head_mut(process).expect("it was just added");
             head.is_opener |= is_opener;
-            // The next daemon would not know the parent of an orphan.
             if taker != Some(process) {
-                let record = table.processes.watch(process, host);
-                record.parent.filter(|it| it.pid != 0).inspect(|&it| host.mark_child(process, it));
-                record.is_orphan |= host.is_orphan(process);
+                let parent = table.processes.get(process).and_then(|it| it.parent);
+                let parent = parent.filter(|it| it.pid != 0 && !is_opener);
+                table.mark_head(
+                    id,
+                    (process, parent.map_or(Occasion::Holding, Occasion::Closing)),
+                    host,
+                );
             }
             has_lost = lost.is_some()
                 && (may_have_lent || table.processes.get(process).is_some_and(|it| it.was_named))
@@ -300,11 +333,13 @@ impl Callers {
             }
         }
         (!families.is_empty()).then_some(())?;
-        let is_head = |it: &Process| it.leads.iter().any(|id| families.contains_key(id));
+        let is_head =
+            |it: &Process| it.is_stray() || it.leads.iter().any(|it| families.contains_key(&it.1));
         let descends = |&it: &ProcessId| table.processes.lineage(it).any(|it| is_head(it.1));
         let mut heads: Vec<_> = table.processes.ids().filter(descends).collect();
         heads.sort_unstable();
-        Some(Search { locks, heads, families, asked: now })
+        let wants_all = table.families.untraced.iter().any(|id| families.contains_key(id));
+        Some(Search { locks, heads, wants_all, families, asked: now })
     }
 
     /// Takes the result of a search. Gives the members to watch, each with a volume if it is to be fenced, and the families that have ended.
@@ -314,11 +349,12 @@ impl Callers {
         sightings: &[Sighting],
     ) -> (BTreeMap<ProcessId, Option<VolumeId>>, BTreeSet<Serial>) {
         let (host, table) = (self.host(), &mut *self.write());
-        let parents: BTreeMap<_, _> = sightings.iter().map(|it| (it.process, it.parent)).collect();
-        let parent_of = |it| parents.get(&it).copied().unwrap_or_else(|| host.parent(it));
+        let parents: BTreeMap<_, _> =
+            sightings.iter().map(|it| (it.process, it.parentage)).collect();
+        let parent_of = |it| parents.get(&it).map_or_else(|| host.parentage(it), |&it| Ok(it));
         let (mut located, mut members) = (BTreeSet::new(), BTreeMap::new());
         for seen in sightings {
-            table.processes.add(seen.process, parent_of, host);
+            table.processes.add(seen.process, parent_of);
             located.extend(table.sight(seen, host));
         }
         for &process in &search.heads {
@@ -326,9 +362,12 @@ impl Callers {
                 record.looks.born.get_or_insert(Instant::NEVER);
             }
         }
+        let families = search.families.keys().filter_map(|id| table.families.by_id.get(id));
+        let volumes: BTreeSet<_> = families.map(|it| it.file.volume).collect();
         for &Sighting { process, .. } in sightings {
             let caller = emberfs_types::Caller { process, ..Default::default() };
-            let ties = table.ties(&Reliant::reader(&caller, VolumeId::ROOT));
+            let ties =
+                table.ties(&Reliant::reader(&caller, VolumeId::ROOT), |it| volumes.contains(&it));
             let found = ties.into_iter().filter(|it| search.families.contains_key(&it.0));
             let found = found.map(|(id, it, _)| (id, it.lost.and(Some(it.file.volume))));
             for (id, lost_in) in found.collect::<Vec<_>>() {

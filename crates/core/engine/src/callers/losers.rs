@@ -1,10 +1,9 @@
 //! The processes that have lost a lock. Each volume that such a process uses gives it a
 //! [fence](crate::fencing), and no other process may write through a descriptor that it had.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_types::{Handle, Instant, ProcessId, ShardId, VolumeId};
-use smallvec::SmallVec;
 
 use super::{Callers, Reliant, Serial, Table};
 use crate::fencing::Summary;
@@ -14,7 +13,7 @@ use crate::fencing::Summary;
 pub(super) struct Loss {
     latest: Option<Loser>,
     /// The families for whose locks it has been fenced.
-    families: SmallVec<[Serial; 2]>,
+    families: BTreeSet<Serial>,
     /// When it was told of the latest, and the [newest process](super::Host::newest_rank) then.
     pub told: (Instant, Option<u64>),
     /// It started after all the processes that a summary stands for.
@@ -105,10 +104,11 @@ impl Table {
     /// Counts a process as fenced for a family's lock. Returns whether that is news.
     pub(super) fn note_fenced(&mut self, process: ProcessId, family: Serial) -> bool {
         let loss = &mut self.processes.get_mut(process).expect("a member has a record").loss;
-        loss.families.retain(|it| self.families.by_id.contains_key(it));
-        let is_news = !loss.is_fenced_for(family);
-        loss.families.extend(is_news.then_some(family));
-        is_news
+        // Those that have ended are dropped now and then, so that many losses at once cost little.
+        if loss.families.len().is_power_of_two() {
+            loss.families.retain(|it| self.families.by_id.contains_key(it));
+        }
+        loss.families.insert(family)
     }
 
     pub(super) fn has_lost_since(&self, process: ProcessId, since: Serial) -> bool {

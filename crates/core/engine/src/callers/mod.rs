@@ -9,6 +9,7 @@
 //! | [`host`] | the events from the machine, and the questions to it |
 //! | [`processes`] | a record of each process, with a link to its parent |
 //! | [`families`] | the locks, held or lost, and whose they are |
+//! | [`ties`] | which families a caller is in, or cannot be shown to be outside |
 //! | [`inspections`] | the looks at processes, for what no call reveals |
 //! | [`reliance`] | which locks a call relies on, and whether it may go |
 //! | [`sessions`] | how long those locks are sure to last, their tags, and the permits to log |
@@ -28,6 +29,7 @@ mod losers;
 mod processes;
 mod reliance;
 mod sessions;
+mod ties;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

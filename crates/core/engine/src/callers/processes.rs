@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use emberfs_types::{Instant, ProcessId};
+use emberfs_types::descent::{Descent, Observed, Occasion, Parentage, Unknown};
+use emberfs_types::{Instant, ProcessId, VolumeId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -13,16 +14,20 @@ use super::inspections::Looks;
 use super::losers::Loss;
 use super::{Callers, Host, Serial};
 
-/// Only this many of a process's nearest ancestors count.
-const ANCESTORS_MAX: usize = 64;
+/// A call looks at this many of its process's nearest ancestors. The last then counts as a [stray](super::ties).
+pub(super) const ANCESTORS_MAX: usize = 64;
 
 #[derive(Default)]
 #[expect(clippy::struct_excessive_bools, reason = "they are independent")]
 pub(super) struct Process {
-    /// As [`Host::parent`] gave it.
+    /// As [`Host::parentage`] gave it.
     pub parent: Option<ProcessId>,
-    /// As [`Host::is_orphan`] gave it. That is asked only about a process that has closed a lock's open file.
-    pub is_orphan: bool,
+    /// The same, or `None` until that has been read. It is an orphan's if nothing more can be found out.
+    pub descent: Option<Descent>,
+    /// The same.
+    marked_by: Option<ProcessId>,
+    /// It was a head of a family that has had no room for it since.
+    pub is_dropped_head: bool,
     /// Those whose descriptors it has written through.
     lenders: SmallVec<[ProcessId; 1]>,
     /// How many records name it as a parent or a lender.
@@ -32,10 +37,17 @@ pub(super) struct Process {
     /// Its exit will be reported, and has not been yet.
     is_watched: bool,
     is_marked: bool,
-    /// The families of which it is a head.
-    pub leads: SmallVec<[Serial; 4]>,
+    /// The families of which it is a head, in order.
+    pub leads: SmallVec<[(VolumeId, Serial); 2]>,
     pub looks: Looks,
     pub loss: Loss,
+}
+
+impl Process {
+    /// Whether it may descend from a head that is not among its ancestors' records.
+    pub fn is_stray(&self) -> bool {
+        self.descent != Some(Descent::Direct) || self.is_dropped_head
+    }
 }
 
 #[derive(Default)]
@@ -66,31 +78,43 @@ impl Processes {
     }
 
     /// Makes a process's record, and its ancestors'. It must then be watched, linked or [released](Self::release).
+    /// A parent that is unknown, or too far up, is read when its child is next added or inspected.
     pub fn add(
         &mut self,
         process: ProcessId,
-        parent_of: impl Fn(ProcessId) -> Option<ProcessId>,
-        host: &dyn Host,
+        look: impl Fn(ProcessId) -> Observed<Parentage>,
     ) -> &mut Process {
-        let (mut new, mut next) = (Vec::<(ProcessId, _)>::new(), Some(process));
-        while let Some(it) = next.filter(|it| !self.0.contains_key(it)) {
-            // A process can forge its mark, and so claim to descend from its own child.
-            let is_sound = |parent: &_| *parent != it && new.iter().all(|(it, _)| it != parent);
-            let parent = parent_of(it).or_else(|| host.grandparent(new.last()?.0));
-            let parent = parent.filter(|it| new.len() < ANCESTORS_MAX && is_sound(it));
-            new.push((it, parent));
-            next = parent.filter(|it| it.pid != 0);
-        }
-        for (it, parent) in new.into_iter().rev() {
-            self.0.insert(it, Process { parent, ..Process::default() });
-            self.link(parent);
+        let mut child = process;
+        self.0.entry(process).or_default();
+        for _ in 0..=ANCESTORS_MAX {
+            if self.0[&child].descent.is_some() {
+                break;
+            }
+            let Ok(seen) =
+                (if child.pid == 0 { Ok(Some(Parentage::default())) } else { look(child) })
+            else {
+                break;
+            };
+            // Pids are reused, and processes adopted, between one look and the next.
+            let seen = seen.filter(|it| {
+                it.parent.pid == 0
+                    || (it.parent != child && self.lineage(it.parent).all(|it| it.0 != child))
+            });
+            let record = self.get_mut(child).expect("it was just found");
+            record.parent = seen.map(|it| it.parent);
+            record.marked_by = seen.and_then(|it| it.marked_by);
+            record.descent = Some(seen.map_or(Descent::Orphan, |it| it.descent));
+            let Some(parent) = record.parent.filter(|it| it.pid != 0) else { break };
+            self.0.entry(parent).or_default();
+            self.link(Some(parent));
+            child = parent;
         }
         self.get_mut(process).expect("it was just added")
     }
 
     /// The record of a process whose exit will be reported.
     pub fn watch(&mut self, process: ProcessId, host: &dyn Host) -> &mut Process {
-        let record = self.add(process, |it| host.parent(it), host);
+        let record = self.add(process, |it| host.parentage(it));
         record.is_watched = true;
         record
     }
@@ -98,14 +122,14 @@ impl Processes {
     /// Whether [`Self::add_caller`] has nothing to do.
     pub fn has_caller(&self, process: ProcessId, lender: Option<ProcessId>) -> bool {
         let has_lender = |it: &Process| lender.is_none_or(|lender| it.lenders.contains(&lender));
-        self.get(process).is_some_and(|it| it.is_watched && has_lender(it))
+        self.get(process).is_some_and(|it| it.is_watched && it.descent.is_some() && has_lender(it))
     }
 
     pub fn add_caller(&mut self, process: ProcessId, lender: Option<ProcessId>, host: &dyn Host) {
         let lenders = &mut self.watch(process, host).lenders;
         if let Some(lender) = lender.filter(|it| !lenders.contains(it)) {
             lenders.push(lender);
-            self.add(lender, |it| host.parent(it), host);
+            self.add(lender, |it| host.parentage(it));
             self.link(Some(lender));
         }
     }
@@ -140,8 +164,12 @@ impl Processes {
         if self.lineage(process).count() > ANCESTORS_MAX / 2 {
             let is_needed = |(_, it): &(_, &Process)| it.is_watched || !it.leads.is_empty();
             let nearest = self.lineage(process).skip(1).find(is_needed).map(|it| it.0);
+            let mut skipped = self.lineage(process).take_while(|it| Some(it.0) != nearest);
+            let is_stray = skipped.any(|it| it.1.is_stray()) || nearest.is_none();
+            drop(skipped);
             self.link(nearest);
             let record = self.get_mut(process).expect("it was just found");
+            record.descent = Some(if is_stray { Descent::Orphan } else { Descent::Direct });
             unlinked.extend(std::mem::replace(&mut record.parent, nearest));
         }
         for other in unlinked {
@@ -150,11 +178,31 @@ impl Processes {
         self.release(process);
     }
 
-    /// Marks a process that holds a lock, once.
-    pub fn mark(&mut self, process: ProcessId, host: &dyn Host) {
-        if self.get_mut(process).is_none_or(|it| !std::mem::replace(&mut it.is_marked, true)) {
-            host.mark(process);
+    /// Marks a head. Once is enough for all the locks that it holds.
+    ///
+    /// Its ancestors of unclear descent are marked too. One may be a server, all of whose workers would be strays otherwise.
+    pub fn mark(
+        &mut self,
+        head: ProcessId,
+        occasion: Occasion,
+        host: &dyn Host,
+    ) -> Result<(), Unknown> {
+        if occasion == Occasion::Holding && self.get(head).is_some_and(|it| it.is_marked) {
+            return Ok(());
         }
+        let is_due = |it: &Process| it.descent == Some(Descent::Unclear) && !it.is_marked;
+        let above = self
+            .lineage(head)
+            .skip(1)
+            .filter(|it| is_due(it.1))
+            .map(|it| (it.0, Occasion::Holding));
+        for (process, occasion) in
+            [(head, occasion)].into_iter().chain(above).collect::<SmallVec<[_; 2]>>()
+        {
+            host.mark(process, occasion)?;
+            self.get_mut(process).into_iter().for_each(|it| it.is_marked = true);
+        }
+        Ok(())
     }
 }
 
@@ -167,6 +215,13 @@ impl Callers {
         for (id, record) in table.processes.lineage(process) {
             ancestors.push(id);
             top = record.parent;
+        }
+        // The release of a lock waits for the changes of its holder's marked orphans too.
+        for head in table.processes.lineage(process).filter_map(|it| it.1.marked_by) {
+            let line = std::iter::once(head).chain(table.processes.lineage(head).map(|it| it.0));
+            for id in line {
+                ancestors.extend((!ancestors.contains(&id)).then_some(id));
+            }
         }
         drop(table);
         if top == Some(ProcessId::default()) {

@@ -14,9 +14,9 @@ use crossbeam_utils::sync::ShardedLockReadGuard;
 use emberfs_types::{Caller, Handle, Instant, ProcessId, VolumeId};
 use smallvec::SmallVec;
 
-use super::families::{Family, Head};
+use super::families::Family;
 use super::inspections::Question;
-use super::processes::Process;
+use super::ties::{LOCKS_MAX, Tie};
 use super::{Callers, Serial, Table};
 use crate::Output;
 use crate::tags::LockedFiles;
@@ -63,17 +63,6 @@ pub(crate) enum Standing {
     Unsure(Instant),
 }
 
-/// How a call is tied to a lock, through one of that lock's heads.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Tie {
-    Member,
-    Lent,
-    /// It takes an inspection to tell.
-    Unsettled(Question),
-}
-
-pub(super) type Ties<'a> = SmallVec<[(Serial, &'a Family, Tie); 4]>;
-
 /// The sessions whose locks a call to another volume may rely on.
 #[derive(Clone, Debug)]
 pub(crate) struct Guard {
@@ -98,95 +87,14 @@ struct Doubts {
 }
 
 impl Table {
-    pub(super) fn lenders(&self, call: &Reliant) -> impl Iterator<Item = ProcessId> {
-        let ancestors = call.loan.map(|_| self.processes.lineage(call.process).skip(1));
-        let below = ancestors.into_iter().flatten().take_while(|it| Some(it.0) != call.opener());
-        below.map(|it| it.0).chain(call.opener())
-    }
-
-    /// The locks that a call is tied to, apart from those for whose loss its caller has been fenced.
-    pub(super) fn ties(&self, call: &Reliant) -> Ties<'_> {
-        let mut ties = Ties::new();
-        let Some(own) = self.processes.get(call.process) else { return ties };
-        let mut child = (call.process, own);
-        for ancestor in self.processes.lineage(call.process) {
-            for id in &ancestor.1.leads {
-                let family = &self.families.by_id[id];
-                if ancestor.0 == call.process && family.is_held_by(call.process, call.arrived) {
-                    ties.push((*id, family, Tie::Member));
-                    continue;
-                }
-                let head = family.head(ancestor.0).expect("it leads the family");
-                if ancestor.0 == call.process
-                    && let Some(tie) = self.tie_of_late_leaver(family, head, own)
-                {
-                    ties.push((*id, family, tie));
-                    continue;
-                }
-                // A caller that has closed the file stands for an unknown parent.
-                let knows_parent =
-                    || !own.is_orphan && own.parent.is_some_and(|it| family.head(it).is_some());
-                if ancestor.0 == call.process && (head.is_done || head.is_opener || knows_parent())
-                {
-                    continue;
-                }
-                let last_birth = family.last_birth(head, !self.processes.is_watched(ancestor.0));
-                // A caller that has ended undated may have been born at any time.
-                let is_within =
-                    |born, end| born == Instant::NEVER || (family.taken.at..=end).contains(&born);
-                let is_in_part = |born| {
-                    is_within(born, last_birth)
-                        || own.looks.is_just_before(head.until, head.ranks.until)
-                };
-                let is_untold = |born| {
-                    is_within(born, head.told)
-                        || child.1.looks.is_just_before(head.told, head.ranks.told)
-                };
-                let tie = match (own.looks.born, child.1.looks.born) {
-                    _ if family.taken.at == Instant::NEVER => None,
-                    (None, _) => Some(Tie::Unsettled(Question::Birth(call.process))),
-                    (Some(born), _) if !is_in_part(born) || born <= head.spared => None,
-                    (_, None) => Some(Tie::Unsettled(Question::Birth(child.0))),
-                    (_, Some(born)) if !is_untold(born) => None,
-                    _ => Some(self.tie_through(family, head)),
-                };
-                ties.extend(tie.map(|tie| (*id, family, tie)));
-            }
-            // If it has ended undated, the next in the line stands for it.
-            if ancestor.1.looks.born != Some(Instant::NEVER) {
-                child = ancestor;
-            }
-        }
-        let lent = self.lenders(call).flat_map(|it| self.led_by(it));
-        ties.extend(lent.filter(|it| it.1.lost.is_none()).map(|(id, it)| (id, it, Tie::Lent)));
-        ties.retain(|it| !own.loss.is_fenced_for(it.0));
-        ties
-    }
-
-    /// The tie of a head that may have had the lock when it passed on. If it may be the child that a told head has
-    /// started since, its ancestors decide.
-    fn tie_of_late_leaver(&self, family: &Family, head: &Head, own: &Process) -> Option<Tie> {
-        self.may_have_left_late(family, head).then_some(())?;
-        let Some(born) = own.looks.born else {
-            return Some(Tie::Unsettled(Question::Birth(head.process)));
-        };
-        let mut above = self.processes.lineage(head.process).filter_map(|it| family.head(it.0));
-        let may_be_later = born > family.taken.at && above.any(|it| it.told < Instant::NEVER);
-        (born > head.spared && !may_be_later).then(|| self.tie_through(family, head))
-    }
-
-    fn tie_through(&self, family: &Family, head: &Head) -> Tie {
-        let witness = family.witness_for(head, &self.processes);
-        witness.map_or(Tie::Member, |taker| Tie::Unsettled(Question::Descriptors(taker)))
-    }
-
     /// When the session of a volume other than the call's may have expired, if it may have.
     fn lapse(&self, call: &Reliant, volume: VolumeId, now: Instant) -> Option<Instant> {
         Some(self.sessions.get(volume).1).filter(|&until| volume != call.volume && now >= until)
     }
 
     fn doubts(&self, call: &Reliant, now: Instant) -> Option<Doubts> {
-        let (mut doubts, ties) = (Doubts::default(), self.ties(call));
+        let is_doubted = |it| self.families.has_lost(it) || self.lapse(call, it, now).is_some();
+        let (mut doubts, ties) = (Doubts::default(), self.ties(call, is_doubted));
         for &(id, family, tie) in &ties {
             match (tie, family.lost, self.lapse(call, family.file.volume, now)) {
                 (_, None, None) => {}
@@ -209,10 +117,15 @@ impl Table {
 
     /// The files of a volume whose locks a call may rely on.
     pub(super) fn locked_files(&self, call: &Reliant, volume: VolumeId) -> LockedFiles {
-        let ties = self.ties(call);
+        let ties = self.ties(call, |it| it == volume);
         let suspected = self.suspicions(call, &ties, volume, None).map(|it| it.0);
         let all = ties.iter().map(|it| it.1).chain(suspected).chain(self.left_open_by(call));
-        LockedFiles::of(all.filter(|it| it.file.volume == volume).map(|it| it.file.inode))
+        let files = all.filter(|it| it.file.volume == volume).map(|it| it.file.inode);
+        let files: SmallVec<[_; 8]> = files.take(LOCKS_MAX + 1).collect();
+        if files.len() > LOCKS_MAX || ties.iter().any(|it| it.2 == Tie::All) {
+            return LockedFiles::All;
+        }
+        LockedFiles::of(files)
     }
 
     /// The locks that a caller may have shared, if it has ended before it could be inspected.
@@ -286,7 +199,7 @@ impl Callers {
         let table = self.read_for(call);
         let has_lost = call.is_change && table.awaits_fence(call);
         (has_lost || !table.families.by_id.is_empty()).then_some(())?;
-        let ties = table.ties(call);
+        let ties = table.ties(call, |it| it != call.volume);
         let mut sessions = SmallVec::<[(VolumeId, Serial); 2]>::new();
         // Another shard may have lost a lock since the call's standing was clear. No session then stands for it.
         let mut add = |Family { file, lost, .. }: &Family| {
@@ -318,7 +231,7 @@ impl Callers {
     pub fn inspect_for(&self, guard: &Guard, now: Instant, asks: &mut VecDeque<Output>) {
         let (call, table) = (&guard.call, &mut *self.write());
         for &(volume, _) in &guard.sessions {
-            let ties = table.ties(call);
+            let ties = table.ties(call, |it| it == volume);
             let unsettled = ties.iter().filter_map(|it| match it.2 {
                 Tie::Unsettled(question) => Some(question),
                 _ => None,

@@ -177,4 +177,5 @@ fn golden() {
         .postcard::<Option<emberfs_types::Task>>("suffix")
         .check();
     emberfs_golden::Golden::new("lock-taken").postcard::<crate::callers::Taken>("suffix").check();
+    emberfs_golden::Golden::new("head-doubt").postcard::<Option<Instant>>("suffix").check();
 }

@@ -156,7 +156,7 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Gives a lock its family, which is the `earlier` one if its owner has only taken more of it.
     pub(super) fn begin_family(
-        &self,
+        &mut self,
         file: FileId,
         locker: Locker,
         earlier: Option<Serial>,
@@ -170,6 +170,7 @@ impl<L: RecoveryTable> Writers<L> {
         if earlier.is_none() {
             self.recall_heads(locker);
         }
+        self.store_if_untraced(file.volume, locker);
         locker
     }
 

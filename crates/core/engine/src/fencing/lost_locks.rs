@@ -97,6 +97,7 @@ impl<L: RecoveryTable> Writers<L> {
         let open = locker.handle.and_then(|it| self.handles.file(it));
         let Some(file) = file.or(open) else { return self.free(Some(slot)) };
         let locker = self.begin_family(file, locker, None);
+        self.callers.note_unseen_closes(locker.family, self.now);
         self.callers.lose_lock(locker.family, open.is_none(), true);
         self.track_lost_lock(file, locker, Some(slot));
     }

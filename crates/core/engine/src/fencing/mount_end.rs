@@ -58,9 +58,13 @@ pub fn end_mount(
                 if kept.contains(&handle) => {}
             // The next mount numbers its calls afresh, and none of them repeats this open.
             RecoveryEntry::OpenedIn(handle, file, _) if kept.contains(&handle) => {
+                let old = table.get(slot).unwrap_or_default();
+                let opener = postcard::take_from_bytes::<RecoveryEntry>(&old).map(|it| it.1);
                 let open = postcard::to_stdvec(&RecoveryEntry::Open(handle, file));
+                let mut open = open.expect("an entry can be encoded");
+                open.extend(opener.unwrap_or_default());
                 table.clear(slot);
-                table.put(slot, &open.expect("an entry can be encoded"));
+                table.put(slot, &open);
             }
             // It shows that its process has had the summary's error.
             RecoveryEntry::Fence(Scope::Locks(..), _) if has_summary => {}

@@ -163,16 +163,21 @@ impl<L: RecoveryTable> Writers<L> {
         }
         let kept = offered.iter().filter_map(|it| this.claim_locks(it, &mut locks)).collect();
         for (volume, locker, slot) in locks {
-            let open = locker.handle.and_then(|it| this.handles.file(it));
-            let file = open.unwrap_or_else(|| FileId::root_of(volume));
-            let locker = this.begin_family(file, locker, None);
-            this.lose_lock(file, locker, slot);
+            this.lose_earlier_lock(volume, locker, slot);
         }
         this.store_fences();
         this.store_filter();
         this.store_lost_locks();
         this.finish_recovering_changes();
         Ok((this, kept))
+    }
+
+    fn lose_earlier_lock(&mut self, volume: VolumeId, locker: Locker, slot: Slot) {
+        let open = locker.handle.and_then(|it| self.handles.file(it));
+        let file = open.unwrap_or_else(|| FileId::root_of(volume));
+        let locker = self.begin_family(file, locker, None);
+        self.recall_opener(locker);
+        self.lose_lock(file, locker, slot);
     }
 
     /// Adds what follows a lock's entry. Before version 5 all that is known is that its file was opened first.

@@ -10,11 +10,11 @@ use crate::deliveries::rename;
 use crate::exits::run_both;
 use crate::rig::{A, B, D, Open, Rig, create, write};
 
-const SECOND: Duration = Duration::from_secs(1);
+pub const SECOND: Duration = Duration::from_secs(1);
 const READ: Op = Op::Read { offset: 0, len: 100 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Kind {
+pub enum Kind {
     Fcntl,
     /// Through the mount, where it may be its open file's.
     KernelFcntl,
@@ -23,18 +23,18 @@ enum Kind {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Fault {
+pub enum Fault {
     Cut,
     Crash,
     /// A crash after a reload that has kept the lock.
     LaterCrash,
 }
 
-fn set(owner: LockOwner, mode: LockMode) -> Op {
+pub fn set(owner: LockOwner, mode: LockMode) -> Op {
     Op::Lock { lock: Lock { owner, mode, start: 0, end: Lock::END, pid: 0 }, wait: false }
 }
 
-fn take(rig: &mut Rig, holder: Open, kind: Kind) {
+pub fn take(rig: &mut Rig, holder: Open, kind: Kind) {
     let top = Open { file: FileId::ROOT, handle: rig.new_handle(), ..holder };
     let answer = match kind {
         Kind::Fcntl => rig.call(holder, set(LockOwner::Range(1), LockMode::Exclusive)),
@@ -48,17 +48,17 @@ fn take(rig: &mut Rig, holder: Open, kind: Kind) {
     answer.unwrap();
 }
 
-fn close(rig: &mut Rig, by: Open) {
+pub fn close(rig: &mut Rig, by: Open) {
     let closing = set(LockOwner::Range(by.pid.into()), LockMode::Unlocked);
     rig.call_as(PageCacheRole::Uncached, by, closing).unwrap();
 }
 
-fn begin_close(rig: &mut Rig, by: Open) {
+pub fn begin_close(rig: &mut Rig, by: Open) {
     rig.begin_mounted(by, set(LockOwner::Range(by.pid.into()), LockMode::Unlocked));
     rig.run(SECOND / 100);
 }
 
-fn lose_locks(rig: &mut Rig, fault: Fault) {
+pub fn lose_locks(rig: &mut Rig, fault: Fault) {
     match fault {
         Fault::Cut => {
             rig.isolate(&[D]);
@@ -76,7 +76,7 @@ fn lose_locks(rig: &mut Rig, fault: Fault) {
 }
 
 /// Whether a process's next change fails. It makes a file of its own.
-fn is_fenced(rig: &mut Rig, process: Open) -> bool {
+pub fn is_fenced(rig: &mut Rig, process: Open) -> bool {
     let top = Open { file: FileId::ROOT, handle: rig.new_handle(), ..process };
     let answer = rig.call(top, create(&top.handle.0.to_string()));
     assert!(matches!(answer, Ok(_) | Err(Errno::EIO)), "{answer:?}");
@@ -84,7 +84,7 @@ fn is_fenced(rig: &mut Rig, process: Open) -> bool {
 }
 
 /// Runs a test for each kind of lock and each way to lose it. It gets a process that has yet to take the lock.
-fn check(test: impl Fn(&mut Rig, Open, Kind, Fault)) {
+pub fn check(test: impl Fn(&mut Rig, Open, Kind, Fault)) {
     for kind in [Kind::Fcntl, Kind::Flock, Kind::LockFile] {
         for fault in [Fault::Cut, Fault::Crash, Fault::LaterCrash] {
             println!("{kind:?}, {fault:?}");

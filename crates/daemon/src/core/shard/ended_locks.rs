@@ -8,6 +8,8 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use emberfs_engine::{HostEvent, SharedLock};
+use emberfs_host::observe;
+use emberfs_types::descent::Unknown;
 
 use super::Shard;
 use crate::ended_mounts::{Mounts, pids};
@@ -35,8 +37,8 @@ impl Shard {
                     let is_missing = |(lock, user): &(SharedLock, Option<_>)| {
                         user.is_none() && mounts.may_be_in_use(lock.handle)
                     };
-                    is_any_in_flight =
-                        is_any_in_flight || (locks.iter().any(is_missing) && is_any_in_a_socket());
+                    is_any_in_flight = is_any_in_flight
+                        || (locks.iter().any(is_missing) && is_any_in_a_socket() != Ok(false));
                     find_users(&mut locks, &mounts).is_ok()
                 });
                 let is_closed = |(lock, user): &mut (SharedLock, Option<_>)| {
@@ -55,31 +57,41 @@ impl Shard {
 }
 
 /// Whether any process has a socket with descriptors that wait to be received.
-fn is_any_in_a_socket() -> bool {
-    let has_some = |pid: u32, fd: fs::DirEntry| {
-        let is_socket = fs::read_link(fd.path()).ok()?.to_str()?.starts_with("socket:");
-        let info = format!("/proc/{pid}/fdinfo/{}", fd.file_name().display());
-        let info = is_socket.then(|| fs::read_to_string(info))?.ok()?;
-        Some(info.lines().find_map(|it| it.strip_prefix("scm_fds:"))?.trim() != "0")
-    };
-    pids().into_iter().flatten().any(|pid| {
-        let mut all = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-        all.any(|fd| has_some(pid, fd) == Some(true))
-    })
+fn is_any_in_a_socket() -> Result<bool, Unknown> {
+    for pid in pids().map_err(|_| Unknown)? {
+        for fd in observe(fs::read_dir(format!("/proc/{pid}/fd")))?.into_iter().flatten().flatten()
+        {
+            if fs::read_link(fd.path()).is_ok_and(|it| it.to_string_lossy().starts_with("socket:"))
+            {
+                let info = format!("/proc/{pid}/fdinfo/{}", fd.file_name().display());
+                let info = observe(fs::read_to_string(info))?.unwrap_or_default();
+                let count = info.lines().find_map(|it| it.strip_prefix("scm_fds:"));
+                if count.is_some_and(|it| it.trim() != "0") {
+                    return Ok(true);
+                }
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// Gives each lock a process that has its file open, if there is any.
-fn find_users(locks: &mut [(SharedLock, Option<u32>)], mounts: &Mounts) -> io::Result<()> {
+fn find_users(locks: &mut [(SharedLock, Option<u32>)], mounts: &Mounts) -> Result<(), Unknown> {
     for (lock, user) in &mut *locks {
-        user.take_if(|pid| !mounts.has_open(*pid, lock.handle, lock.file));
+        user.take_if(|pid| mounts.has_open(*pid, lock.handle, lock.file) == Ok(false));
     }
-    for pid in pids()? {
+    for pid in pids().map_err(|_| Unknown)? {
         let mut listed = std::collections::BTreeMap::new();
         for (lock, user) in locks.iter_mut().filter(|(_, user)| user.is_none()) {
             let open = listed
                 .entry(mounts.device(lock.handle))
                 .or_insert_with(|| mounts.descriptors(pid, lock.handle));
-            *user = open.as_ref().is_some_and(|it| it.has(lock.file)).then_some(pid);
+            *user = open
+                .as_ref()
+                .map_err(|&it| it)?
+                .as_ref()
+                .is_some_and(|it| it.has(lock.file))
+                .then_some(pid);
         }
     }
     Ok(())

@@ -25,6 +25,11 @@ impl Lanes {
         Ok(Self { busy: Arc::default(), overflow })
     }
 
+    /// Lanes with keys of their own, which share only the last thread with these.
+    pub fn sibling(&self) -> Self {
+        Self { busy: Arc::default(), overflow: self.overflow.clone() }
+    }
+
     fn lock(&self) -> MutexGuard<'_, BTreeMap<u32, VecDeque<Job>>> {
         self.busy.lock().expect("a panic ends the daemon")
     }

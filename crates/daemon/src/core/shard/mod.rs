@@ -505,15 +505,15 @@ impl Shard {
                             move |shard: &mut Self| shard.engine.handle_message(from, message);
                         self.common.mailboxes.tell(to, relay);
                     }
-                    Output::Inspect(inspection) => self.inspect(inspection)?,
-                    Output::FindSleepers(head) => self.find_sleepers(head)?,
+                    Output::Inspect(inspection) => self.inspect(inspection),
+                    Output::FindSleepers(head) => self.find_sleepers(head),
                     Output::CheckRefusal(refused) => {
                         let blocked = ProcStatus::blocked_signals(refused.thread);
                         if !blocked.is_some_and(emberfs_shm::is_upgrade_mask) {
                             self.engine.handle_host(HostEvent::SeenRefusal(refused));
                         }
                     }
-                    Output::Search(search) => self.search(search)?,
+                    Output::Search(search) => self.search(search),
                     Output::Watch(process) => {
                         if !self.common.mount.processes().watch(process) {
                             self.common.mailboxes.shard(self.id).post(Input::Exit(process));

@@ -8,18 +8,17 @@ use emberfs_shm::now;
 use emberfs_types::Instant;
 
 use super::Shard;
-use crate::Error;
 
 /// The inspector's lane for this work. The others are users' ids.
-const LANE: u32 = u32::MAX - 1;
+const LANE: u32 = u32::MAX - 2;
 
 /// The latest search, and when it began. It serves every shard that had asked by then.
 static LATEST: Mutex<Option<(Instant, Sleepers)>> = Mutex::new(None);
 
 impl Shard {
-    pub(super) fn find_sleepers(&mut self, holder: QueueHead) -> Result<(), Error> {
+    pub(super) fn find_sleepers(&self, holder: QueueHead) {
         let (id, common, asked) = (self.id, Arc::downgrade(&self.common), now());
-        self.inspector.lanes()?.0.push(LANE, move || {
+        self.inspector.listing.push(LANE, move || {
             if is_alone(holder, asked)
                 && let Some(common) = common.upgrade()
             {
@@ -27,7 +26,6 @@ impl Shard {
                 common.mailboxes.report(id, HostEvent::NoSleepers(holder, started));
             }
         });
-        Ok(())
     }
 }
 
