@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use emberfs_admin::standby::{Notes, PromotionKind};
-use emberfs_backup::follow::{Applied, first_file};
+use emberfs_backup::follow::{Applied, Stage, first_file};
 use emberfs_backup::{Error, Repository};
 use emberfs_types::{AdminOp, FileId, Placement, VolumeId};
 
@@ -165,11 +165,11 @@ impl Follow {
             })?;
         }
         let closing = Closing { id: rand::random(), repo, repo_id, discards, keeps_set_aside };
-        let closed = Entry::update(cluster, volume, |entry| {
+        Entry::update(cluster, volume, |entry| {
             closing.apply(entry);
             Ok(())
         })?;
-        if discards && closed.notes.applied.whole.is_none() {
+        if discards {
             leftovers::discard_new_trash(cluster, volume)?;
         }
         Ok(())
@@ -200,7 +200,10 @@ impl Closing<'_> {
         let gives_up_files =
             self.discards && (old.has_own_files || (old.keeps_files && !keeps_files));
         if !follows(entry, self.repo_id) || gives_up_files {
-            let applied = Applied { has_own_files, keeps_files, ..Applied::default() };
+            // A repository that has gone back must still not take the standby with it.
+            let whole = old.whole.filter(|_| self.discards && entry.notes.repo_id == self.repo_id);
+            let step = whole.map(|it| (it, Stage::Comparing));
+            let applied = Applied { whole, step, has_own_files, keeps_files, ..Applied::default() };
             let (repo_id, is_doomed) = (self.repo_id.into(), entry.notes.is_doomed);
             entry.notes = Notes { id: self.id, repo_id, applied, is_doomed, ..Notes::default() };
             entry.is_on = true;

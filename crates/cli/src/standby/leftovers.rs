@@ -42,10 +42,10 @@ fn is_set_aside(name: &OsStr) -> bool {
     name.as_bytes().starts_with(SET_ASIDE.as_bytes())
 }
 
-/// Frees the files that have been removed since the volume last became writable.
+/// Frees the files that have been removed since the volume last became writable, unless they may be held.
 pub fn discard_new_trash(cluster: &Cluster, volume: VolumeId) -> Result<()> {
     let (trash, removals) = read_trash(cluster, volume)?;
-    let new = removals.iter().filter(|it| it.time >= trash.complete_since);
+    let new = removals.iter().filter(|it| it.time >= trash.complete_since && !trash.is_held());
     discard(cluster, volume, &trash, &new.map(|it| it.inode).collect::<Vec<_>>())
 }
 

@@ -277,6 +277,12 @@ fn a_standby_keeps_its_mail_through_wrong_commands_a_failed_promotion_and_an_old
     assert!(wait_for("the refusals", all_refuse).is_ok(), "{:#?}", volumes(&new));
     assert_eq!([read("3/inbox"), read("1/newest")], [&b"only copy"[..], b"newest"]);
 
+    // Nor does the end of a drill make it forget how new its files are.
+    succeeds(standby(&new, "promote", 1).arg("--as-is"));
+    succeeds(follow(&new, &repo).arg("--discard"));
+    assert!(wait_for("the refusals", all_refuse).is_ok(), "{:#?}", volumes(&new));
+    assert_eq!([read("3/inbox"), read("1/newest")], [&b"only copy"[..], b"newest"]);
+
     // The volume could come back just after a command has given up asking it.
     new.kill(1).and_then(|()| new.kill(3)).unwrap();
     let says_so = || {

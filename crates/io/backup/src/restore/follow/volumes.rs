@@ -37,7 +37,7 @@ impl Follower<'_> {
             };
             let last = cluster.last_backups(&path)?.into_iter().filter(counts).map(|it| it.1).max();
             let is_gone = match last {
-                None => !is_wanted && goal.plan.is_some(),
+                None => !is_wanted && goal.plan.as_ref().is_some_and(|it| it.doubts.is_empty()),
                 // This step will make it again, or a volume that has been found around it will.
                 Some(last) if !is_wanted && path.ancestors().any(|it| goal.inner.contains(it)) => {
                     goal.is_dated
