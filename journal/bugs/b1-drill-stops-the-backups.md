@@ -29,7 +29,7 @@ A node that has had backups, and finds another owner, is degraded at once. It lo
 
 A restore in place still leaves its record in the repository. The real disaster needs that before the takeover, and it affects only the restored cluster's own later backups.
 
-Three things are not prevented: a drill that runs an earlier release, one that is a clone of the live cluster, with its id, and a `prune` on a machine without a node. The runbook says to use credentials that can only read.
+Three things are not prevented: a drill that runs an earlier release, one that is a clone of the live cluster, with its id, and a `prune` on a machine without a node ([since fixed](kn6-prune-without-a-node.md)). The runbook says to use credentials that can only read.
 
 ## Test
 

@@ -70,6 +70,9 @@ pub struct Summary {
     pub erased_through: Vec<(VolumeId, Timestamp)>,
     /// The losses that have been accepted in the volumes that it serves, oldest first.
     pub accepted_losses: Vec<(VolumeId, AcceptedLoss)>,
+    /// Whether its configuration has `[backup]`. A status lacks it, and release 0.6 leaves it out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub has_repository: Option<bool>,
 }
 
 impl Summary {
@@ -113,6 +116,7 @@ impl From<&Status> for Summary {
             silent_peers: BTreeSet::new(),
             map_answers: None,
             barred: None,
+            has_repository: None,
             replica_nodes: (served.clone())
                 .flat_map(|copy| copy.replicas.iter().map(|it| it.node).chain(copy.joining))
                 .collect(),

@@ -19,6 +19,8 @@ class Store(http.server.ThreadingHTTPServer):
         self.downloaded = 0
         self.page = 1000
         self.has_version_2 = True  # Of ListObjects. A store without it ignores its parameters.
+        self.honours_conditions = True
+        self.write_lock = threading.Lock()
         self.intercept = lambda method, key, query: None  # May return the status and body to answer with.
         os.environ.update(
             AWS_ACCESS_KEY_ID="test",
@@ -80,11 +82,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         if answer := self.server.intercept(self.command, key, query):
             self.reply(*answer)
-        elif self.command == "PUT" and self.headers.get("If-None-Match") == "*" and key in objects:
-            self.reply(412, error("PreconditionFailed"))
         elif self.command == "PUT":
-            objects[key] = (body, time.time(), f'"{zlib.crc32(body)}"')
-            self.reply(200, ETag=objects[key][2])
+            self.store(key, body)
         elif self.command == "DELETE":
             objects.pop(key, None)
             self.reply(204)
@@ -104,6 +103,19 @@ class Handler(http.server.BaseHTTPRequestHandler):
             self.reply(404, error("NoSuchKey"))
         else:
             self.send_object(*objects[key])
+
+    def store(self, key: str, body: bytes) -> None:
+        """A condition and its write are one step."""
+        conditions = self.headers if self.server.honours_conditions else {}
+        wanted, etag = conditions.get("If-Match"), f'"{zlib.crc32(body)}"'
+        with self.server.write_lock:
+            found = self.server.objects.get(key)
+            if wanted and not found:
+                return self.reply(404, error("NoSuchKey"))
+            if found and (conditions.get("If-None-Match") == "*" or wanted not in (None, found[2])):
+                return self.reply(412, error("PreconditionFailed"))
+            self.server.objects[key] = (body, time.time(), etag)
+        self.reply(200, ETag=etag)
 
     def send_object(self, body, made, etag):
         headers = {"Last_Modified": email.utils.formatdate(made, usegmt=True), "ETag": etag}

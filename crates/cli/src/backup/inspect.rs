@@ -49,6 +49,9 @@ pub struct Prune {
     /// Show what would be removed, and change nothing
     #[arg(long)]
     dry_run: bool,
+    /// Go on although this machine has no node of the cluster that owns the repository. Never give this in a drill
+    #[arg(long)]
+    without_node: bool,
     #[command(flatten)]
     ownership: Ownership,
 }
@@ -172,6 +175,14 @@ impl Prune {
             }
         } else {
             ensure!(!self.ownership.take_over, "name the cluster that takes over, with --config");
+            ensure!(
+                self.without_node
+                    || self.dry_run
+                    || !repository.has_owner()?
+                    || location.node_for(repository, false)?.is_some(),
+                "this machine has no node of the cluster that owns the repository. If you mean to remove that \
+                 cluster's backups, give --without-node"
+            );
         }
         let retention = match rules {
             // A guess at the site's rules could remove backups that those keep.

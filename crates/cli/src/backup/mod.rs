@@ -19,7 +19,7 @@ use chrono::SecondsFormat;
 use clap::{Args, Subcommand};
 use emberfs_admin::backup::Settings;
 use emberfs_admin::{Config, mounts};
-use emberfs_backup::{Access, BackupId, Checked, Progress, Repository, Secret, Summary};
+use emberfs_backup::{Access, BackupId, Checked, Error, Progress, Repository, Secret, Summary};
 use serde_json::{Value, json};
 
 use crate::{packaged_config, print, show, status};
@@ -159,10 +159,30 @@ impl Location {
 
     /// The configuration of the node that a command without a mount speaks for, if there is one. That is this
     /// server's packaged node, or any node whose settings the command uses.
-    pub fn own_config(&self, uses_settings: bool) -> Option<Config> {
+    fn own_config(&self, uses_settings: bool) -> Option<Config> {
         let is_used = uses_settings || self.repo.is_none() || self.key_file.is_none();
         let given = self.config.clone().or_else(packaged_config);
         Config::load(&given.or_else(|| self.config_file(None).ok().filter(|_| is_used))?).ok()
+    }
+
+    /// As [`Self::own_config`], or else that of a node on this machine whose cluster owns the repository.
+    pub fn node_for(&self, repository: &Repository, uses_settings: bool) -> Result<Option<Config>> {
+        let own = self.own_config(uses_settings);
+        if own.is_some() || !repository.has_owner()? {
+            return Ok(own);
+        }
+        for mount in mounts::all()? {
+            let Some(config) =
+                status::config_file(&mount.point).ok().and_then(|it| Config::load(&it).ok())
+            else {
+                continue;
+            };
+            match repository.check_owner(&config.name_in_backups()) {
+                Err(Error::OtherOwner) => {}
+                checked => return Ok(checked.map(|()| Some(config))?),
+            }
+        }
+        Ok(None)
     }
 
     fn settings(&self, near: Option<&Path>) -> Result<Settings> {

@@ -8,15 +8,18 @@ mod report;
 mod target;
 mod tree;
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use emberfs_backup::Repository;
 use emberfs_types::TrashOp;
 
 use crate::backup::{Location, Ownership};
+use crate::hold::NotHeld;
 use crate::show::{safe, safe_lines};
 use crate::{hold, undelete};
 use target::Target;
@@ -87,6 +90,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 fn erase(
     target: &Target,
     repository: Option<&Repository>,
+    _: NotHeld,
 ) -> Result<(emberfs_types::Timestamp, usize)> {
     // The operator may have taken long to answer.
     let files = target.list()?;
@@ -135,11 +139,11 @@ impl Arguments {
         let target = Target::find(path)?;
         let (url, repository) = self.open_repository(&target)?.unzip();
         // The operator may have taken long to answer.
-        expect_no_hold(&target, repository.as_ref())?;
+        let not_held = expect_no_hold(&target, repository.as_ref())?;
         if let Some(repository) = &repository {
             self.ownership.assume(repository, &target.cluster.config)?;
         }
-        let (time, spared) = erase(&target, repository.as_ref())
+        let (time, spared) = erase(&target, repository.as_ref(), not_held)
             .context("the erasure is NOT complete; run the command again with --already-removed")?;
         report::erased(&target, time, spared, url.as_deref(), self.json);
         let holds = repository.and_then(|it| it.holds().ok()).unwrap_or_default();
@@ -176,8 +180,17 @@ impl Arguments {
     }
 }
 
-fn expect_no_hold(target: &Target, repository: Option<&Repository>) -> Result<()> {
-    hold::expect_none(&target.cluster, target.placement.volume, &target.inside, repository)
+fn expect_no_hold(target: &Target, repository: Option<&Repository>) -> Result<NotHeld> {
+    let files = LazyCell::new(|| {
+        let mut files = target.list()?;
+        files.append(&mut discard::in_trash(target, &files)?.own);
+        anyhow::Ok(files.into_keys().chain(target.way()?).collect::<BTreeSet<_>>())
+    });
+    let meets =
+        |inode| files.as_ref().map(|it| it.contains(&inode)).map_err(|it| anyhow!("{it:#}"));
+    let (volume, top) = (target.placement.volume, &target.placement.path);
+    hold::Doomed { volume, top, path: &target.inside, meets: &meets }
+        .expect_no_hold(&target.cluster, repository)
         .with_context(|| format!("cannot erase {target}"))
 }
 

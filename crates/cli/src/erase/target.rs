@@ -66,13 +66,28 @@ impl Target {
         Ok(Self { cluster, path, placement, inside, name_in_backups })
     }
 
+    /// The directories of its volume that lead to the path, as far as they exist.
+    fn directories_above(&self) -> impl Iterator<Item = &Path> {
+        let depth = self.inside.iter().count() - Path::new(&self.placement.path).iter().count();
+        self.path
+            .ancestors()
+            .skip(1)
+            .take(depth)
+            .filter(|it| it.try_exists().map_or(true, |_| it.is_dir()))
+    }
+
+    /// The numbers of those.
+    pub fn way(&self) -> Result<Vec<InodeId>> {
+        let number = |dir| {
+            Ok(FileId::from_number(fs::metadata(dir).with_context(|| safe(dir))?.ino()).inode)
+        };
+        self.directories_above().map(number).collect()
+    }
+
     /// The copies of the path that `restore --exact` has set aside above it.
     pub fn set_aside(&self) -> Result<Vec<PathBuf>> {
-        let (mut copies, depth) = (
-            Vec::new(),
-            self.inside.iter().count() - Path::new(&self.placement.path).iter().count(),
-        );
-        for above in self.path.ancestors().skip(1).take(depth).filter(|it| it.is_dir()) {
+        let mut copies = Vec::new();
+        for above in self.directories_above() {
             for entry in fs::read_dir(above).with_context(|| safe(above))? {
                 let name = entry?.file_name();
                 let copy = above.join(&name).join(self.path.strip_prefix(above)?);

@@ -10,7 +10,7 @@ use emberfs_types::{AcceptedLoss, AdminOp, Errno, FileId, NodeId, Reply, TrashOp
 
 use crate::cluster::Cluster;
 use crate::survey::Survey;
-use crate::{backup, print};
+use crate::{backup, hold, print};
 
 const RISK: &str = "files that were moved out of it may be in no backup";
 
@@ -40,6 +40,7 @@ pub fn take(
 ) -> Result<()> {
     let attempt = || {
         if would_bury_backups(cluster, settings, inside, volume, copies)? {
+            hold::Doomed::whole(volume, inside).expect_no_hold(cluster, None)?;
             print(&format!(
                 "{inside} gets no last backup, since the repository has another cluster's backups, an earlier volume's, or writes that it has lost."
             ));

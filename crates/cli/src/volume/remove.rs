@@ -131,7 +131,7 @@ impl Remove {
     ) -> Result<(Vec<NodeId>, Option<&'a Settings>)> {
         ensure!(volume != VolumeId::ROOT, "the root volume cannot be removed");
         if (self.destroy_files || self.skip_backup) && self.doomed.is_none() {
-            hold::expect_none(cluster, volume, inside.as_ref(), None)?;
+            hold::Doomed::whole(volume, inside).expect_no_hold(cluster, None)?;
         }
         let entry = with_retries(|| cluster.map.read(volume))?;
         ensure!(

@@ -167,6 +167,8 @@ pub enum TrashOp {
     /// Fails with `EMLINK` if it has a name, and with `EBUSY` while a process may have it open. The caller
     /// has read the log up to `tail`, and the call fails with `ESTALE` if a later removal keeps the file.
     DiscardBefore { inode: InodeId, tail: u64 },
+    /// Releases the mark of a hold, if it is still the one that was set at this time. Version 6.
+    ReleaseHold(Timestamp),
 }
 
 /// The number by which a volume remembers an erased path, so that it need not keep the user's name.

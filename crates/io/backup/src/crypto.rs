@@ -44,6 +44,11 @@ pub fn random_hex() -> String {
     hex(&bytes)
 }
 
+/// A random name in the form of a pseudonym.
+pub fn random_pseudonym() -> String {
+    random_hex()[..2 * PSEUDONYM_BYTES].into()
+}
+
 /// Whether this has the form of a [pseudonym](MasterKey::pseudonym).
 pub fn is_pseudonym(text: &str) -> bool {
     text.len() == 2 * PSEUDONYM_BYTES

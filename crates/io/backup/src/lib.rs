@@ -11,7 +11,9 @@
 //! locks/VOLUME/BACKUP_PARENT   a backup that is running
 //! checks/VOLUME                when each pack and table was last read, and which were damaged
 //! erasures/VOLUME/PATH/TIME_…  a path that no restore may take from earlier backups
-//! holds                        the paths whose backups must be kept
+//! held/PATH_SINCE              a path whose backups must be kept, and with `_ended` the end of that
+//! holds                        lists those
+//! claims/RANDOM                a `backup init` that is running
 //! clusters/NAME                which migrated cluster has this name
 //! catalogs/VOLUME              names the backups and locks, in case a listing lacks one
 //! catalogs/volumes             names the volumes, likewise
@@ -64,7 +66,7 @@ pub use check::{CheckOptions, Checked, Latest, Turn};
 pub use crypto::Secret;
 pub use erasures::{Erasure, Remains};
 pub use error::{Error, Result};
-pub use holds::Holds;
+pub use holds::{HeldFile, Holds};
 pub use index::Attributes;
 pub use manifest::{Addenda, BackupId, Member, Origin, Summary, VolumeSettings, date, in_run};
 pub use prune::Pruned;

@@ -34,7 +34,8 @@ impl Repository {
         }
     }
 
-    /// Changes the value as it is in the repository, and returns the result.
+    /// Changes the value as it is in the repository, and returns the result. In a store without conditional
+    /// writes, a concurrent change can undo this one.
     pub(crate) fn update_mutable<T: Mutable>(
         &self,
         name: &str,
@@ -65,14 +66,14 @@ impl Repository {
         Err(Error::Unwritable(name.into()))
     }
 
-    fn seal(&self, name: &str, value: &impl Mutable) -> Vec<u8> {
+    pub(crate) fn seal(&self, name: &str, value: &impl Mutable) -> Vec<u8> {
         let salt = crypto::random_hex();
         let mut bytes = salt.clone().into_bytes();
         self.salted_cipher(name, &salt).append_value(&mut bytes, value);
         bytes
     }
 
-    fn unseal<T: Mutable>(&self, name: &str, bytes: &[u8]) -> Result<T> {
+    pub(crate) fn unseal<T: Mutable>(&self, name: &str, bytes: &[u8]) -> Result<T> {
         let open = || {
             let (salt, sealed) = bytes.split_at_checked(SALT_LEN)?;
             self.salted_cipher(name, str::from_utf8(salt).ok()?)

@@ -46,7 +46,7 @@ pub fn is_object(name: &str) -> bool {
             .split_once('_')
             .is_some_and(|(id, cluster)| is_written::<BackupId>(id) && is_pseudonym(cluster)),
         Some(("erasures", path, own)) => is_path(path) && crate::erasures::is_record(path, own),
-        _ => false,
+        _ => crate::holds::is_record(name) || crate::storage::is_claim(name),
     }
 }
 
@@ -57,7 +57,7 @@ pub fn is_unfinished(name: &str) -> bool {
 }
 
 /// A parser alone also takes other spellings.
-fn is_written<T: FromStr + Display>(text: &str) -> bool {
+pub fn is_written<T: FromStr + Display>(text: &str) -> bool {
     text.parse::<T>().is_ok_and(|it| it.to_string() == text)
 }
 
@@ -70,6 +70,8 @@ fn only_the_names_that_we_write_are_objects() {
         format!("data/{name}/volume/{id}_12"),
         format!("locks/volume/{id}_none"),
         format!("locks/volume/{id}_{id}"),
+        format!("held/{name}_17"),
+        format!("held/{name}_17_ended"),
         format!("restores/volume/{id}_{name}"),
         format!("erasures/volume/{name}/17.000000001_{name}"),
         format!("erasures/{name}/volume/{name}/{name}/17.000000001_{name}_3"),

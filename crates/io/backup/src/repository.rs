@@ -99,17 +99,23 @@ impl Repository {
             fs::create_dir_all(url).map_err(Error::file(url))?;
         }
         let storage = Storage::probe(url, &access.variables)?;
+        let taken = || Error::AlreadyARepository(url.clone());
         match storage.get(CONFIG) {
             Err(Error::Missing(_)) if !has_backups(&storage)? => {}
-            Ok(_) | Err(Error::Missing(_)) => return Err(Error::AlreadyARepository(url.clone())),
+            Ok(_) | Err(Error::Missing(_)) => return Err(taken()),
             Err(error) => return Err(error),
         }
-        save_key()?;
         let salt = crypto::random_hex();
         let key_check = MasterKey::derive(&access.secret.as_text(), &salt).pseudonym(b"");
         let checksum = Config::checksum(&salt, &key_check);
         let config = Config { format: FORMAT, salt, key_check, checksum };
-        storage.put(CONFIG, serde_json::to_vec(&config).expect("it has only strings and numbers"))
+        let config = serde_json::to_vec(&config).expect("it has only strings and numbers");
+        storage.create_once(CONFIG, &config, save_key)?.then_some(()).ok_or_else(taken)
+    }
+
+    /// Fails if the repository is no longer there.
+    pub(crate) fn expect_config(&self) -> Result<()> {
+        self.storage.get(CONFIG).map(drop)
     }
 
     /// Opens a repository, and checks the key.

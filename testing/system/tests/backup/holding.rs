@@ -83,6 +83,72 @@ fn neither_another_repository_nor_a_node_without_the_settings_gets_past_a_hold()
 }
 
 #[test]
+fn a_hold_by_a_path_from_the_top_reaches_the_trash_at_once() {
+    let (mut cluster, repo) = (healthy(builder()), Repo::in_directory());
+    repo.configure(&mut cluster, "interval_s = 0");
+    let (top, config) = (cluster.mount(1), cluster.node_dir(1).join("config.toml"));
+    shell(&top, "mkdir ada");
+    cluster.emberfs(&[&"hold", &"add", &"/ada", &"--config", &config]).unwrap();
+    shell(&top, "echo mail >ada/1; rm ada/1");
+    repo.run(&top);
+    repo.ok(&[&"restore", &"/ada", &"--into", &repo.path("into"), &"--removed-since=1h ago"]);
+    assert_eq!(shell(&repo.path("into"), "cat EMBERFS-REMOVED-*/*/1"), "mail\n");
+}
+
+#[test]
+fn a_node_that_cannot_read_the_holds_destroys_nothing() {
+    let (mut cluster, repo) = (healthy(builder()), Repo::in_directory());
+    repo.configure_only(&[1], &mut cluster, "interval_s = 0");
+    let [volume, elsewhere] = [1, 3].map(|node| cluster.mount(node).join("mail"));
+    cluster.emberfs(&[&"volume", &"create", &volume]).unwrap();
+    shell(&volume, "mkdir ada bob");
+    // The volume has no mark, as after a promotion or a hold that was added on another machine.
+    let (ada, refusal) = (elsewhere.join("ada"), "such as node 1");
+    expect_failure(&mut emberfs(&[&"erase", &"--yes", &ada]), refusal);
+    expect_failure(&mut emberfs(&[&"erase", &"--yes", &"--skip-backup", &ada]), refusal);
+    expect_failure(&mut emberfs(&[&"volume", &"remove", &"--destroy-files", &elsewhere]), refusal);
+    let key = repo.path("key");
+    cluster
+        .emberfs(&[&"erase", &"--yes", &ada, &"--repo", &repo.url, &"--key-file", &key])
+        .unwrap();
+    cluster.emberfs(&[&"volume", &"remove", &"--destroy-files", &volume]).unwrap();
+}
+
+#[test]
+fn a_hold_follows_mail_that_is_set_aside_and_a_home_that_is_renamed() {
+    let (mut cluster, repo) = (healthy(builder()), Repo::in_directory());
+    repo.configure(&mut cluster, "interval_s = 0");
+    let top = cluster.mount(1).join("example");
+    shell(&cluster.mount(1), "mkdir -p example/ada/cur example/bob example/other");
+    repo.run(&top);
+    cluster.emberfs(&[&"hold", &"add", &top.join("ada")]).unwrap();
+    shell(&top, "echo mail >ada/cur/1");
+    let restored = repo.ok(&[&"restore", &"/example", &"--exact", &"--into", &top]);
+    let aside = top.join(restored["set_aside"][0].as_str().unwrap());
+    expect_failure(&mut emberfs(&[&"erase", &"--yes", &aside.join("ada")]), "is held");
+
+    shell(&top, "mv ada other/lovelace");
+    for path in ["other", "other/lovelace", "other/lovelace/cur"] {
+        expect_failure(&mut emberfs(&[&"erase", &"--yes", &top.join(path)]), "has been renamed");
+    }
+    shell(&top, "rm -r other/lovelace");
+    expect_failure(&mut emberfs(&[&"erase", &"--yes", &top.join("other/lovelace")]), "is held");
+    cluster.emberfs(&[&"erase", &"--yes", &top.join("bob")]).unwrap();
+}
+
+#[test]
+fn a_machine_without_a_node_prunes_only_if_it_is_told_that_it_may() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let [first, _] = [(); 2].map(|()| repo.run(&cluster.mount(1)));
+    drop(cluster);
+    repo.fails(&[&"prune", &"--keep-last=1"], "--without-node");
+    assert_eq!(
+        repo.ok(&[&"prune", &"--keep-last=1", &"--without-node"])[0]["removed"][0],
+        first["id"]
+    );
+}
+
+#[test]
 fn a_restore_finds_what_was_removed_at_its_very_path_or_from_a_directory_that_was_renamed() {
     let (cluster, repo) = (healthy(builder()), Repo::in_directory());
     let top = cluster.mount(1);

@@ -49,6 +49,19 @@ fn a_volume_without_backups_or_retention_has_no_trash() {
 }
 
 #[test]
+fn a_release_spares_a_mark_that_has_been_renewed_since_it_was_read() {
+    let rig = &mut Rig::new();
+    let (root, _) = expunge_after(rig, TrashOp::AwaitBackup(TrashMark::HOLD));
+    let read = |rig: &mut Rig| report(rig, root).unwrap().mark.unwrap().time;
+    let earlier = read(rig);
+    tell(rig, root, TrashOp::AwaitBackup(TrashMark::HOLD)).unwrap();
+    for (seen, is_held) in [(earlier, true), (read(rig), false)] {
+        tell(rig, root, TrashOp::ReleaseHold(seen)).unwrap();
+        assert_eq!(report(rig, root).unwrap().is_held(), is_held);
+    }
+}
+
+#[test]
 fn a_hold_outlasts_the_marks_of_backups_and_a_handover() {
     let rig = &mut Rig::new();
     let (root, _) = expunge_after(rig, TrashOp::AwaitBackup(TrashMark::HOLD));

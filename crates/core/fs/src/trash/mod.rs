@@ -78,12 +78,23 @@ impl<A: SharedArea> Transaction<'_, A> {
                 } else {
                     run
                 };
-                let mark = TrashMark { run, time: self.context.now, offset: trash.tail };
+                let mut mark = TrashMark { run, time: self.context.now, offset: trash.tail };
+                // A release compares the times, and the clock may not have moved.
+                if run == TrashMark::HOLD && trash.mark.is_some_and(|it| it.time == mark.time) {
+                    mark.time.nanos ^= 1;
+                }
                 if trash.mark.replace(mark).is_none() {
                     (trash.saved_tail, trash.saved_gaps) = (trash.tail, trash.gaps);
                 }
                 Some(trash)
             }
+            TrashOp::ReleaseHold(seen) => before.map(|trash| match trash.mark {
+                Some(mark) if trash.is_held() && mark.time == seen => {
+                    let (run, time) = (TrashMark::RELEASE, self.context.now);
+                    Trash { mark: Some(TrashMark { run, time, offset: trash.tail }), ..trash }
+                }
+                _ => trash,
+            }),
             TrashOp::Saved { tail, gaps } => before.map(|trash| Trash {
                 saved_tail: tail.clamp(trash.saved_tail, trash.tail),
                 saved_gaps: gaps.clamp(trash.saved_gaps, trash.gaps),

@@ -59,7 +59,11 @@ impl Resolver {
 pub struct Responder(SyncSender<(Query, BTreeSet<NodeId>, u64, Vec<NodeId>)>);
 
 impl Responder {
-    pub fn start(coordinator: Mailbox<Notice>, store: Snapshots) -> io::Result<Self> {
+    pub fn start(
+        coordinator: Mailbox<Notice>,
+        store: Snapshots,
+        has_repository: bool,
+    ) -> io::Result<Self> {
         let (queries, waiting) = mpsc::sync_channel::<(Query, _, _, _)>(QUERIES_MAX);
         thread::Builder::new().name("queries".into()).spawn(move || {
             for (query, silent_peers, map_answers, barred) in waiting {
@@ -73,6 +77,7 @@ impl Responder {
                         silent_peers,
                         map_answers,
                         barred,
+                        has_repository: Some(has_repository),
                         ..Summary::from(&*status)
                     })
                     && let Ok(summary) = serde_json::to_vec(&summary)

@@ -140,7 +140,11 @@ impl Coordinator {
             ),
             move_feed,
             resolver: Resolver::start(mailbox.clone())?,
-            responder: Responder::start(mailbox.clone(), common.store.snapshots())?,
+            responder: Responder::start(
+                mailbox.clone(),
+                common.store.snapshots(),
+                about.config.backup.is_some(),
+            )?,
             keys: tls.map(|tls| Keys::new(tls, &about.config.data_dir)),
             lookups: Lookups::default(),
             members: Members::new(&about.config),

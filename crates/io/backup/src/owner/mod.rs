@@ -43,8 +43,8 @@ impl Repository {
             Right::Recorded => Ok(()),
             Right::Unreadable => self.take_over(cluster),
             Right::Unrecorded(seen) => {
-                let has_won = self.storage.put_if(OWNER, seen, self.record(cluster))?;
-                if has_won { Ok(()) } else { self.check_owner(cluster) }
+                self.storage.put_if(OWNER, seen, self.record(cluster))?;
+                self.check_owner(cluster)
             }
         }
     }

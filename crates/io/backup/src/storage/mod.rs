@@ -2,6 +2,8 @@
 //!
 //! No request waits for ever: each has a deadline, and can be cancelled while it waits.
 
+mod creation;
+
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::ops::Range;
@@ -26,6 +28,7 @@ use tokio::runtime::{self, Runtime};
 use walkdir::WalkDir;
 
 use crate::{Error, Result, conditional_write, names};
+pub use creation::is_claim;
 
 /// The S3 client has shorter timeouts of its own. This one is for a directory that hangs.
 const DEADLINE: Duration = Duration::from_mins(10);
@@ -189,6 +192,8 @@ impl Storage {
 
     /// As [`Self::put`], if the object is still as it was seen, or still missing. Returns false if it was not,
     /// which may be the work of an attempt whose answer was lost.
+    ///
+    /// Some stores lack or ignore the condition, so no data may depend on it alone.
     pub fn put_if(&self, name: &str, seen: Option<Seen>, bytes: Vec<u8>) -> Result<bool> {
         use object_store::Error::{AlreadyExists, NotImplemented, Precondition};
         if !self.url.contains("://") {
@@ -231,8 +236,15 @@ impl Storage {
 
     /// An object's size, and when it was stored by the store's clock, if it exists.
     pub fn find(&self, name: &str) -> Result<Option<Listed>> {
-        match self.repeat(async || self.store.head(&name.into()).await)? {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
+        let path = name.into();
+        let mut found = self.repeat(async || self.store.head(&path).await)?;
+        // The answer to a `HEAD` has no body to say who gives the 404.
+        if matches!(&found, Err(it @ object_store::Error::NotFound { .. }) if !self.is_absence(it))
+        {
+            found = self.repeat(async || Ok(self.store.get(&path).await?.meta))?;
+        }
+        match found {
+            Err(error) if self.is_absence(&error) => Ok(None),
             found => Ok(Some(found.map_err(|error| self.failed(&error))?.into())),
         }
     }
@@ -289,8 +301,8 @@ impl Storage {
     /// Deletes an object. It is no error if somebody else has.
     pub fn delete(&self, name: &str) -> Result<()> {
         match self.repeat(async || self.store.delete(&name.into()).await)? {
-            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(self.failed(&error)),
+            Err(error) if !self.is_absence(&error) => Err(self.failed(&error)),
+            _ => Ok(()),
         }
     }
 
@@ -346,9 +358,15 @@ impl Storage {
         })
     }
 
+    /// Whether the store itself says that it lacks the object. A proxy that has lost its way gives 404 too.
+    fn is_absence(&self, error: &object_store::Error) -> bool {
+        matches!(error, object_store::Error::NotFound { source, .. }
+            if self.directory().is_some() || source.to_string().contains("NoSuchKey"))
+    }
+
     fn read_failed(&self, name: &str, error: &object_store::Error) -> Error {
         match error {
-            object_store::Error::NotFound { .. } => Error::Missing(name.into()),
+            _ if self.is_absence(error) => Error::Missing(name.into()),
             _ if is_fault_of_disk(error) => Error::Faulty(name.into()),
             _ => self.failed(error),
         }

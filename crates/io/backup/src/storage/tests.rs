@@ -6,6 +6,8 @@ use std::thread;
 
 use super::*;
 
+const NO_SUCH_KEY: &str = "<Error><Code>NoSuchKey</Code></Error>";
+
 /// `serve` gets each request's number, and its connection once all of it has been read.
 fn storage(serve: fn(usize, TcpStream), more: &[(&str, &str)]) -> Storage {
     let server = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -48,7 +50,7 @@ fn a_request_whose_answer_is_cut_short_is_repeated() {
     let list =
         |number, client| answer(client, 200, "<ListBucketResult/>", usize::from(number == 0));
     assert!(storage(list, &[]).list("data").unwrap().is_empty());
-    let lack = |number, client| answer(client, 404, "<Error/>", usize::from(number == 0));
+    let lack = |number, client| answer(client, 404, NO_SUCH_KEY, usize::from(number == 0));
     assert!(matches!(storage(lack, &[]).get("inbox"), Err(Error::Missing(_))));
 }
 
@@ -86,4 +88,16 @@ fn an_upload_that_runs_out_of_time_gets_more() {
     storage.upload_seconds.store(1, Relaxed);
     storage.put("pack", vec![0; LARGE_UPLOAD]).unwrap();
     assert!(storage.upload_seconds.load(Relaxed) >= 8);
+}
+
+#[test]
+fn only_the_store_can_say_that_an_object_is_missing() {
+    let proxy = storage(|_, client| answer(client, 404, "page not found", 0), &[]);
+    for outcome in [proxy.get("a").map(drop), proxy.exists("a").map(drop), proxy.delete("a")] {
+        assert!(matches!(outcome, Err(Error::Storage { .. })), "{outcome:?}");
+    }
+    let once = |number, client| answer(client, if number == 0 { 404 } else { 200 }, "", 0);
+    assert!(storage(once, &[]).exists("a").unwrap());
+    let store = storage(|_, client| answer(client, 404, NO_SUCH_KEY, 0), &[]);
+    assert!(!store.exists("a").unwrap());
 }

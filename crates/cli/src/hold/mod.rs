@@ -2,20 +2,23 @@
 //!
 //! The holds are kept in the backups' repository. A volume knows only that its trash is to wait without limit.
 
+mod guard;
+
 use std::path::{self, Component, Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use chrono::SecondsFormat;
 use clap::{Args, Subcommand};
-use emberfs_admin::mounts;
+use emberfs_admin::{Config, mounts};
 use emberfs_backup::{Holds, Repository};
-use emberfs_types::{TrashMark, TrashOp, Version, VolumeId};
+use emberfs_types::Version;
 use serde_json::{Value, json};
 
 use crate::backup::{Location, saved_path};
 use crate::cluster::Cluster;
 use crate::show::safe;
 use crate::{links, print, status, undelete};
+pub use guard::{Doomed, NotHeld};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -43,7 +46,7 @@ enum Command {
 
 #[derive(Args)]
 struct Paths {
-    /// Paths in one mount. Without a cluster, they start at the top of the file system
+    /// Paths in one mount. They may also start at the top of the file system
     #[arg(value_name = "PATH", required = true)]
     paths: Vec<PathBuf>,
 }
@@ -60,34 +63,13 @@ pub fn run(Arguments { command, location, json }: Arguments) -> Result<()> {
     ensure!(mounts.iter().all(|it| it.as_deref() == mount), "the paths are not all in one mount");
     let access = location.access(mount).context("holds are kept in the backups' repository")?;
     let repository = Repository::open(&access)?;
-    let mut holds = repository.holds()?;
-    if let Some(is_held) = is_held {
-        let cluster = mount.map(Cluster::behind).transpose()?;
-        if let Some(cluster) = &cluster {
-            let volume = crate::standby::volume_around(cluster, &cluster.path(&paths[0]))?;
-            crate::standby::expect_none_known(cluster, volume)?;
+    let holds = match is_held {
+        Some(is_held) => {
+            let cluster = mount.map(Cluster::behind).transpose()?;
+            change(&repository, &access.url, &location, cluster, &paths, is_held)?
         }
-        let config =
-            cluster.as_ref().map(|it| it.config.clone()).or_else(|| location.own_config(false));
-        config.map_or(Ok(()), |it| repository.check_owner(&it.name_in_backups()))?;
-        for path in &paths {
-            let is_known = holds.around(path).any(|(held, _)| held == path);
-            if is_held && !is_known {
-                expect_real(&repository, cluster.as_ref(), path)?;
-            }
-            ensure!(
-                is_held || is_known,
-                "there is no hold on {} itself. See `emberfs hold list`",
-                safe(path)
-            );
-        }
-        if let Some(cluster) = cluster.as_ref().filter(|_| is_held) {
-            expect_honoured(cluster, &access.url)?;
-        }
-        holds = repository.set_holds(&paths, is_held)?;
-        let told = cluster.map_or(Ok(()), |cluster| tell_volumes(&cluster, &holds, &paths));
-        told.context("the repository has the change, but not every volume's trash knows of it. Give the command again")?;
-    }
+        None => repository.holds()?,
+    };
     let all = Path::new("/");
     let shown: Vec<_> = holds
         .around(all)
@@ -109,36 +91,64 @@ pub fn run(Arguments { command, location, json }: Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Fails if there may be a hold on a path in this volume, above the path or below it. The node's own repository is
-/// asked, and also the `given` one.
-pub fn expect_none(
-    cluster: &Cluster,
-    volume: VolumeId,
-    path: &Path,
-    given: Option<&Repository>,
-) -> Result<()> {
-    let own = cluster.config.backup.as_ref().map(|it| Repository::open(&it.access()?));
-    let own = own.transpose().context("cannot tell whether it is held")?;
-    let mut knows_holds = own.is_some();
-    for repository in own.iter().chain(given) {
-        let holds = repository.holds().context("cannot tell whether it is held")?;
-        if let Some((held, _)) = holds.around(path).next() {
-            bail!("{} is held. See `emberfs hold list`", safe(held));
-        }
-        knows_holds |= holds != Holds::default();
-    }
-    // A volume without a primary cannot be asked, and must still be removable.
-    let is_marked = || {
-        undelete::ask(cluster, volume, TrashOp::Report)
-            .ok()
-            .flatten()
-            .is_some_and(|it| it.is_held())
+/// Adds or removes holds, and tells the cluster. That is the one behind the paths, or else this machine's.
+fn change(
+    repository: &Repository,
+    url: &str,
+    location: &Location,
+    behind: Option<Cluster>,
+    paths: &[PathBuf],
+    is_held: bool,
+) -> Result<Holds> {
+    let config = match &behind {
+        Some(cluster) => Some(cluster.config.clone()),
+        None => location.node_for(repository, false)?,
     };
+    config.iter().try_for_each(|it| repository.check_owner(&it.name_in_backups()))?;
+    let cluster = behind.map(Ok).or_else(|| config.map(|it| running_cluster(&it)));
+    let running = cluster.as_ref().and_then(|it| it.as_ref().ok());
+    if let Some(cluster) = running {
+        let volume = crate::standby::volume_around(cluster, &cluster.path(&paths[0]))?;
+        crate::standby::expect_none_known(cluster, volume)?;
+    }
+    let holds = repository.holds()?;
+    for path in paths {
+        let is_known = holds.around(path).any(|(held, _)| held == path);
+        if is_held && !is_known {
+            expect_real(repository, running, path)?;
+        }
+        ensure!(
+            is_held || is_known,
+            "there is no hold on {} itself. See `emberfs hold list`",
+            safe(path)
+        );
+    }
+    if let Some(cluster) = running.filter(|_| is_held) {
+        expect_honoured(cluster, url)?;
+    }
+    let holds = repository.set_holds(paths, is_held)?;
+    if let Some(cluster) = cluster {
+        cluster.and_then(|it| tell_volumes(&it, repository, paths)).context(
+            "the repository has the change, but not every volume's trash knows of it. Give the command again",
+        )?;
+    } else if is_held {
+        eprintln!(
+            "Warning: no node of the repository's cluster runs here, so the volumes' trash knows of the hold only \
+             from their next backups on. To tell it now, give the command on a node."
+        );
+    }
+    Ok(holds)
+}
+
+/// Fails unless the node with this configuration runs.
+fn running_cluster(config: &Config) -> Result<Cluster> {
+    let cluster = Cluster::behind(&config.mount)?;
     ensure!(
-        knows_holds || !is_marked(),
-        "something in its volume is held, and only the repository that has the hold can say what"
+        cluster.config.name_in_backups() == config.name_in_backups(),
+        "{} is another cluster's mount",
+        safe(&config.mount)
     );
-    Ok(())
+    Ok(cluster)
 }
 
 /// The mount that a path leads into, if any, and the path from the top of the file system.
@@ -181,17 +191,15 @@ fn expect_honoured(cluster: &Cluster, url: &str) -> Result<()> {
 }
 
 /// Has the trash of each volume around these paths wait for its next backup without limit, or no longer.
-fn tell_volumes(cluster: &Cluster, holds: &Holds, paths: &[PathBuf]) -> Result<()> {
-    let volumes = cluster.shown_volumes()?;
+fn tell_volumes(cluster: &Cluster, repository: &Repository, paths: &[PathBuf]) -> Result<()> {
+    let (volumes, version) =
+        (cluster.shown_volumes()?, status::ask(&cluster.config.mount)?.protocol.in_use);
     let tops = volumes.iter().map(|it| Path::new(&it.path));
     for (volume, top) in volumes.iter().map(|it| it.volume).zip(tops.clone()) {
-        if !paths.iter().any(|path| path.starts_with(top) || top.starts_with(path)) {
-            continue;
-        }
-        if holds.reach_into(top, tops.clone()) {
-            undelete::ask(cluster, volume, TrashOp::AwaitBackup(TrashMark::HOLD))?;
-        } else if undelete::ask(cluster, volume, TrashOp::Report)?.is_some_and(|it| it.is_held()) {
-            undelete::ask(cluster, volume, TrashOp::AwaitBackup(TrashMark::RELEASE))?;
+        if paths.iter().any(|path| path.starts_with(top) || top.starts_with(path)) {
+            let concerns = |holds: &Holds| holds.reach_into(top, tops.clone());
+            let ask = |op| undelete::ask(cluster, volume, op);
+            while !repository.update_hold_mark(version, concerns, ask)? {}
         }
     }
     Ok(())

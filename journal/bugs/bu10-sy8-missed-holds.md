@@ -1,0 +1,20 @@
+# BU10, SY8, SY3b. A command that destroys could miss a hold
+
+Found by independent checks. A node without `[backup]` trusted the mark in the volume's trash alone, and took an error for "not held". The mark could be missing in four ways.
+
+| the mark was missing because | now |
+| --- | --- |
+| `hold add` had a path from the top of the file system, and told no cluster (BU10) | It uses the machine's node. It fails if that is down, and warns if there is none. |
+| a backup read the holds, and then released a mark that was newer (SY8) | The mark is read first, and `ReleaseHold` compares it. `hold remove` had the same race, and shares the code. |
+| the volume had been promoted, and had no backup yet (SY3b) | The mark is no longer what allows a command. |
+| the hold was added on a machine without a node | Likewise. |
+
+`erase` and `volume remove` pass one guard, which needs a successful read of the repository. A node without `[backup]` asks the nodes of the volume and of the root volume, and refuses if one of them has it.
+The mark can only add a refusal. The guard also covers a plain `volume remove` that has to do without its last backup.
+
+Refusing for every volume that has ever had a backup was considered. `volume remove` takes no `--repo`, so a cluster that backs up only by hand could never have removed a volume.
+In such a cluster the mark is still all there is, and a volume without a primary can be removed unasked. `hold add` warns of that.
+
+`ReleaseHold` needs version 6. At version 5 a release is followed by a second read, and taken back if it was wrong. The nodes' summary has gained `has_repository`.
+
+The tests are `a_hold_by_a_path_from_the_top_reaches_the_trash_at_once`, `a_node_that_cannot_read_the_holds_destroys_nothing`, `a_hold_that_is_added_just_before_a_release_keeps_its_mark` and `a_release_spares_a_mark_that_has_been_renewed_since_it_was_read`.
