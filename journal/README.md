@@ -164,6 +164,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [A backup visits what changed](logged-backups.md)
 - [Quick backups, and the check as a job of its own](quick-backups.md)
 - [Browsing, rolling back and holding](browsing-backups.md)
+- [Holds in a store without conditional writes](holds-without-conditional-writes.md)
 - [Backups at size, and at a distance](backups-at-size.md)
 - [A standby region](standby.md)
 - [A promotion as a state machine](promotion.md)
@@ -532,6 +533,16 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [Attacks on a damaged standby, restores and mixed releases](checks/attacks-on-damage-and-mixed-releases.md)
 - [PB1. `backup prune .` inside one volume pruned every volume](bugs/pb1-prune-of-a-dot.md)
 - [B1. A disaster drill stopped the live cluster's backups](bugs/b1-drill-stops-the-backups.md)
+- [AT1, BU1. Holds that were added at once were lost](bugs/at1-holds-at-once.md)
+- [AT2. A proxy's 404 let `prune` destroy a held backup](bugs/at2-any-404.md)
+- [PC3. Two `backup init` at once both succeeded](bugs/pc3-two-inits.md)
+- [BU10, SY8, SY3b. A command that destroys could miss a hold](bugs/bu10-sy8-missed-holds.md)
+- [KN6. `prune` on a machine without a node ignored the repository's owner](bugs/kn6-prune-without-a-node.md)
+- [KN7. A rename or a full disk defeated a hold](bugs/kn7-renamed-holds.md)
+- [KN9. Two commands left out mail and succeeded](bugs/kn9-mail-left-out.md)
+- [BU2. Erased mail returned from a set-aside directory that had been deleted](bugs/bu2-erased-copies.md)
+- [BU3, BU4, BU9. `backup mount` showed what it should not](bugs/bu3-bu4-bu9-backup-mount.md)
+- [BU5, PC6. Two restores left the operator without mail that existed](bugs/bu5-pc6-restore-leaves-mail-unnamed.md)
 - [A stray file in a repository failed every command](bugs/strays-in-a-repository.md)
 - [PB2. A time could select other mail than was meant, without an error](bugs/pb2-times-that-mean-something-else.md)
 - [A key with a byte order mark was called the wrong key](bugs/key-with-a-byte-order-mark.md)

@@ -9,6 +9,6 @@ the second took that link for such a name. It left out the others with a note, a
 | Count no name that the log has for that file. | A duplicate that the user removes after an `undelete` would then come back with the next. |
 | Count no such name, unless the file's last change was a removal. | Chosen. A removal and an undeletion both set `ctime`, so that tells which came last. |
 
-If a mail program renames the returned link before the second command, the others are still passed over, with the note. Nothing records a rename, and the other choice would double mail.
+If a mail program renames the returned link before the second command, the others are still passed over, and [the command fails](kn9-mail-left-out.md). Nothing records a rename, and the other choice would double mail.
 
 `a_second_undelete_completes_the_other_folders_and_doubles_no_message` has the cases.

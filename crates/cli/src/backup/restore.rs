@@ -96,6 +96,7 @@ impl Restore {
                 "backups": backups, "files": files, "bytes": bytes,
                 "downloaded_bytes": downloaded, "missing_volumes": missing.collect::<Value>(),
                 "set_aside": restored.set_aside.directories.iter().map(|it| it.to_string_lossy()).collect::<Value>(),
+                "set_aside_earlier": restored.set_aside.earlier.iter().map(|it| it.to_string_lossy()).collect::<Value>(),
                 "set_aside_names": restored.set_aside.names,
                 "displaced": displaced.collect::<Value>(),
                 "maybe_moved": restored.maybe_moved.iter().map(found).collect::<Value>(),
@@ -194,6 +195,12 @@ impl Restore {
             eprintln!(
                 "Note: what differed from the backup, or was not in it, is in {}. That includes any mail \
                  which has arrived since. Take what you need, and delete the rest.",
+                safe(self.into.join(path))
+            );
+        }
+        for path in &restored.set_aside.earlier {
+            eprintln!(
+                "Note: what an earlier restore or attempt has set aside is in {}. That may include new mail.",
                 safe(self.into.join(path))
             );
         }

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{fs, thread};
 
 use anyhow::{Result, bail, ensure};
 use emberfs_types::{AdminOp, Answer, Errno, FileId, InodeId, Removal, TrashOp};
 
+use super::places::{self, Place};
 use super::target::{Files, Target};
 use crate::show::safe;
 use crate::undelete::erased;
@@ -23,11 +24,12 @@ const FIRST_REMINDER: Duration = Duration::from_secs(2);
 const REMIND_EVERY: Duration = Duration::from_secs(30);
 
 /// The files that the trash's log names.
-#[derive(Default)]
 pub struct Found {
     /// Those that lost a name at or below the path.
     pub own: Files,
-    /// The removals of the path itself.
+    /// The copies of the path that restores have made, and that still exist.
+    pub copies: Vec<PathBuf>,
+    /// The removals of the path itself, and of such copies.
     tops: Vec<Removal>,
     /// The removals elsewhere, by file.
     others: BTreeMap<InodeId, Vec<Removal>>,
@@ -54,29 +56,24 @@ impl Found {
 /// `live` is what has a name at or below the path, or had one a moment ago.
 pub fn in_trash(target: &Target, live: &Files) -> Result<Found> {
     let (cluster, volume) = (&target.cluster, target.placement.volume);
-    let Some(trash) = undelete::ask(cluster, volume, TrashOp::Report)? else {
-        return Ok(Found::default());
-    };
-    let mut by_directory = BTreeMap::<_, Vec<Removal>>::new();
+    let trash = undelete::ask(cluster, volume, TrashOp::Report)?.unwrap_or_default();
+    let mut by_directory = places::Log::new();
     for removal in undelete::read_log(cluster, volume, &trash)? {
         by_directory.entry(removal.dir).or_default().push(removal);
     }
-    // Any directory on the way may have been removed and made again.
-    let (mut path, mut level) = (cluster.path(&target.placement.path), vec![InodeId::ROOT]);
-    let mut tops = Vec::new();
-    for name in target.within_volume()? {
-        tops.clear();
-        path.push(name);
-        let present = fs::symlink_metadata(&path).map(|it| FileId::from_number(it.ino()));
-        let present = present.ok().filter(|it| it.volume == volume).map(|it| it.inode);
-        for dir in std::mem::replace(&mut level, Vec::from_iter(present)) {
-            let removals = by_directory.entry(dir).or_default();
-            let former = removals.extract_if(.., |it| it.name.as_bytes() == name.as_bytes());
-            tops.extend(former);
+    let (mut own, mut tops, mut copies) = (Files::new(), Vec::new(), Vec::new());
+    for place in places::of(target, &mut by_directory)? {
+        let inode = place.inode();
+        match place {
+            Place::Live(_, path) if path != target.cluster.path(&target.inside) => {
+                copies.push(path);
+                continue;
+            }
+            Place::Live(..) => {}
+            Place::Removed(removal) => tops.push(removal),
         }
-        level.extend(tops.iter().map(|removal| removal.inode));
+        own.insert(inode, target.path.clone());
     }
-    let mut own: Files = level.into_iter().map(|inode| (inode, target.path.clone())).collect();
     let mut waiting: Vec<_> = own.clone().into_iter().chain(live.clone()).collect();
     while let Some((dir, path)) = waiting.pop() {
         for Removal { inode, name, .. } in by_directory.remove(&dir).unwrap_or_default() {
@@ -90,7 +87,7 @@ pub fn in_trash(target: &Target, live: &Files) -> Result<Found> {
     for removal in by_directory.into_values().flatten() {
         others.entry(removal.inode).or_default().push(removal);
     }
-    Ok(Found { own, tops, others, tail: trash.tail })
+    Ok(Found { own, copies, tops, others, tail: trash.tail })
 }
 
 /// Fails if the cluster's version is too old for [`all`]. The top directory has a name, so it stays.

@@ -4,6 +4,7 @@
 //! the volume and then in the repository. Each step is idempotent, so an interrupted command can be run again.
 
 mod discard;
+mod places;
 mod report;
 mod target;
 mod tree;
@@ -121,12 +122,13 @@ impl Arguments {
         let target = Target::find(path)?;
         crate::standby::expect_none(&target.cluster, target.placement.volume)?;
         expect_no_hold(&target, self.open_repository(&target)?.as_ref().map(|it| &it.1))?;
-        if let Some(copy) = target.set_aside()?.first() {
-            bail!("a restore has set some files of {target} aside. Erase {} first", safe(copy));
-        }
         discard::expect_supported(&target)?;
         let live = target.list()?;
-        let removed = discard::in_trash(&target, &live)?.own.len();
+        let discard::Found { own, copies, .. } = discard::in_trash(&target, &live)?;
+        if let Some(copy) = copies.first() {
+            bail!("a restore has set some files of {target} aside. Erase {} first", safe(copy));
+        }
+        let removed = own.len();
         ensure!(
             live.len() + removed > 0 || self.already_removed || target.erased_at()?.is_some(),
             "{target} does not exist, and the trash has nothing of it. If the path is right, give \

@@ -5,11 +5,11 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{self, Component, Path, PathBuf};
-use std::{fmt, fs};
+use std::{fmt, fs, io};
 
 use anyhow::{Context, Result, ensure};
 use emberfs_admin::mounts;
-use emberfs_backup::{Erasure, SET_ASIDE};
+use emberfs_backup::Erasure;
 use emberfs_types::{FileId, InodeId, Placement, Timestamp, TrashOp, erasure_tag};
 use rustix::fs::AtFlags;
 
@@ -67,38 +67,15 @@ impl Target {
     }
 
     /// The directories of its volume that lead to the path, as far as they exist.
-    fn directories_above(&self) -> impl Iterator<Item = &Path> {
-        let depth = self.inside.iter().count() - Path::new(&self.placement.path).iter().count();
-        self.path
-            .ancestors()
-            .skip(1)
-            .take(depth)
-            .filter(|it| it.try_exists().map_or(true, |_| it.is_dir()))
-    }
-
-    /// The numbers of those.
     pub fn way(&self) -> Result<Vec<InodeId>> {
-        let number = |dir| {
-            Ok(FileId::from_number(fs::metadata(dir).with_context(|| safe(dir))?.ino()).inode)
-        };
-        self.directories_above().map(number).collect()
-    }
-
-    /// The copies of the path that `restore --exact` has set aside above it.
-    pub fn set_aside(&self) -> Result<Vec<PathBuf>> {
-        let mut copies = Vec::new();
-        for above in self.directories_above() {
-            for entry in fs::read_dir(above).with_context(|| safe(above))? {
-                let name = entry?.file_name();
-                let copy = above.join(&name).join(self.path.strip_prefix(above)?);
-                if name.as_bytes().starts_with(SET_ASIDE.as_bytes())
-                    && copy.symlink_metadata().is_ok()
-                {
-                    copies.push(copy);
-                }
+        let depth = self.within_volume()?.iter().count();
+        let number = |dir: &Path| match fs::metadata(dir) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            found => {
+                Some(found.map(|it| FileId::from_number(it.ino()).inode).with_context(|| safe(dir)))
             }
-        }
-        Ok(copies)
+        };
+        self.path.ancestors().skip(1).take(depth).filter_map(number).collect()
     }
 
     /// Everything at and below the path. Fails if any of that belongs to another volume or mount.

@@ -3,11 +3,10 @@
 //! It needs a successful read of the cluster's repository. A volume's mark can only add a refusal, since a volume may
 //! not have heard of a hold yet.
 
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use emberfs_backup::{Repository, SET_ASIDE};
+use emberfs_backup::{Repository, original_path};
 use emberfs_types::{InodeId, TrashOp, VolumeId};
 
 use crate::cluster::{Cluster, with_retries};
@@ -27,7 +26,7 @@ pub struct Doomed<'a> {
     pub top: &'a str,
     /// The top, or a path below it.
     pub path: &'a Path,
-    /// Whether one of these files of the volume is at that path, above it or below it.
+    /// Whether a file of the volume is at that path, above it or below it.
     pub meets: &'a dyn Fn(InodeId) -> Result<bool>,
 }
 
@@ -64,8 +63,11 @@ impl<'a> Doomed<'a> {
     /// Returns whether the repository has another hold around the volume.
     fn expect_none_in(&self, cluster: &Cluster, repository: &Repository) -> Result<bool> {
         let holds = repository.holds().context(UNKNOWN)?;
-        let former = before_set_aside(self.path);
-        if let Some((held, _)) = holds.around(self.path).chain(holds.around(&former)).next() {
+        let own = original_path(self.path);
+        let is_related = |held: PathBuf| held.starts_with(&own) || own.starts_with(held);
+        if let Some((held, _)) =
+            holds.around("/".as_ref()).find(|it| is_related(original_path(it.0)))
+        {
             bail!("{} is held. See `emberfs hold list`", safe(held));
         }
         let name = cluster.config.name_in_backups();
@@ -104,9 +106,4 @@ impl<'a> Doomed<'a> {
         }
         Ok(())
     }
-}
-
-/// Where a path's files were before `restore --exact` set them aside.
-fn before_set_aside(path: &Path) -> PathBuf {
-    path.iter().filter(|name| !name.as_bytes().starts_with(SET_ASIDE.as_bytes())).collect()
 }

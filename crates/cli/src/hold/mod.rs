@@ -4,6 +4,7 @@
 
 mod guard;
 
+use std::io::ErrorKind;
 use std::path::{self, Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -78,6 +79,18 @@ pub fn run(Arguments { command, location, json }: Arguments) -> Result<()> {
         })
         .map(|(held, since)| (held, since.to_rfc3339_opts(SecondsFormat::Secs, true)))
         .collect();
+    let is_gone = |held: &Path| {
+        let path = mount.and_then(|top| Some(top.join(held.strip_prefix(all).ok()?)));
+        path.is_some_and(|it| {
+            it.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound)
+        })
+    };
+    for (held, _) in shown.iter().filter(|it| is_gone(it.0)) {
+        eprintln!(
+            "Warning: {} does not exist. If it has been renamed, hold its new path too.",
+            safe(held)
+        );
+    }
     if json {
         let row = |(held, since): &(&Path, String)| json!({ "path": held.to_string_lossy(), "since": since });
         print(&shown.iter().map(row).collect::<Value>().to_string());

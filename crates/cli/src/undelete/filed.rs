@@ -24,6 +24,11 @@ pub fn folder_of(dir: &Path) -> PathBuf {
     dir.parent().filter(|_| is_stage).unwrap_or(dir).into()
 }
 
+/// The part of a message's name that stays when its flags change.
+pub fn unique_part(name: &[u8]) -> &[u8] {
+    name.split(|byte| b":,".contains(byte)).next().unwrap_or(name)
+}
+
 /// Whether this is a Maildir's `tmp`, in which no user sees a message.
 pub fn is_for_deliveries(dir: &Path) -> bool {
     let [first, later @ ..] = MAILDIR_STAGES;
@@ -51,10 +56,7 @@ impl Undelete<'_> {
         };
         let numbers: Vec<_> = directories.clone().filter(is_stage).flat_map(numbers).collect();
         // A copy in the same folder is a link with another unique name.
-        let message = |it: &Removal| {
-            let unique = it.name.as_bytes().split(|byte| b":,".contains(byte)).next();
-            (it.inode, unique.map(<[u8]>::to_vec))
-        };
+        let message = |it: &Removal| (it.inode, unique_part(it.name.as_bytes()).to_vec());
         let mut all: Vec<_> =
             numbers.iter().filter_map(|it| self.removals.get(&it.0)).flatten().collect();
         all.sort_by_key(|it| it.span.start);

@@ -271,7 +271,12 @@ impl<'a> Undelete<'a> {
                 self.report.erased.insert(path);
                 continue;
             } else if is_linked {
-                self.report.linked.extend(symlink_metadata(&path).is_err().then_some(path));
+                if symlink_metadata(&path).is_err() {
+                    let is_doubtful = !dir.former.contains(&removal.dir)
+                        && self.wanted.may_lack(&dir.path, removal.inode);
+                    self.report.doubtful.extend(is_doubtful.then(|| path.clone()));
+                    self.report.linked.insert(path);
+                }
                 continue;
             }
             let (shown, is_directory) =

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use emberfs_types::{FileId, InodeId, VolumeId};
 
-use super::filed::is_for_deliveries;
+use super::filed::{InFolders, folder_of, is_for_deliveries};
 use super::long_paths::{is_too_long, reach, symlink_metadata};
 use super::returned::Returned;
 use crate::show::safe;
@@ -44,13 +44,18 @@ pub fn files_below(
     path: &Path,
     volume: VolumeId,
     returned: &Returned,
+    renamed: &mut InFolders,
 ) -> Result<BTreeSet<InodeId>> {
     let (mut files, mut waiting) = (BTreeSet::new(), vec![path.to_owned()]);
     while let Some(dir) = waiting.pop() {
         let is_seen = !is_for_deliveries(&dir);
         for (path, id, is_directory) in list(&dir, |_| true)? {
             if id.volume == volume {
-                files.extend((is_seen && !returned.has(&path, id.inode)).then_some(id.inode));
+                if is_seen && !returned.has(&path, id.inode) {
+                    files.insert(id.inode);
+                    let is_renamed = returned.may_have_renamed(&path, id.inode);
+                    renamed.extend(is_renamed.then(|| (id.inode, folder_of(&dir))));
+                }
                 waiting.extend((is_directory && !is_too_long(&path)).then_some(path));
             } else {
                 eprintln!(

@@ -17,6 +17,8 @@ pub struct Report {
     pub skipped: BTreeSet<PathBuf>,
     /// The paths whose files have another name.
     pub linked: BTreeSet<PathBuf>,
+    /// Those of them whose other name may have been put back by an interrupted command.
+    pub doubtful: BTreeSet<PathBuf>,
     /// The paths that have been erased since their removal.
     pub erased: BTreeSet<PathBuf>,
     /// Dovecot's folders, which have come back under new names.
@@ -86,6 +88,13 @@ impl Report {
          back, rename what has its name within its directory, and give the command again",
             self.skipped.len()
         );
+        if let Some(first) = self.doubtful.first().map(safe) {
+            bail!(
+                "{} removed names, such as {first}, may still be missed. Their files are in other folders, where \
+                 an earlier command may have put them. To bring one back, give its own path or its directory's",
+                self.doubtful.len()
+            );
+        }
         ensure!(
             self.markers.is_empty(),
             "{} of the directories that have come back may be half restored",

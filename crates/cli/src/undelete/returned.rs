@@ -4,12 +4,15 @@
 //! name was itself removed, a command that was interrupted has put it back, and the file's other names are still due.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use emberfs_types::{InodeId, Removal};
 
+use super::filed::{folder_of, unique_part};
+use super::filling::MAILDIR_STAGES;
 use super::listing::id_of;
 use super::long_paths::symlink_metadata;
 
@@ -28,8 +31,34 @@ impl Returned {
     /// Whether a file has lost this path, and has it again. If its last change was a removal, it had the path
     /// then, so that removal left it a name.
     pub fn has(&self, path: &Path, file: InodeId) -> bool {
+        self.has_changed_since(path, file, |removal| self.was_at(removal, path))
+    }
+
+    /// Whether a file may have had another name in this path's folder put back, and have been renamed since.
+    /// A Maildir's message keeps the start of its name.
+    pub fn may_have_renamed(&self, path: &Path, file: InodeId) -> bool {
+        let (Some(dir), Some(own)) = (path.parent(), path.file_name()) else { return false };
+        let folder = folder_of(dir);
+        self.has_changed_since(path, file, |removal| {
+            let name = OsStr::from_bytes(removal.name.as_bytes());
+            let was_in = |dir: &Path| self.was_at(removal, &dir.join(name));
+            if folder == dir {
+                return was_in(dir);
+            }
+            unique_part(name.as_bytes()) == unique_part(own.as_bytes())
+                && MAILDIR_STAGES[1..].iter().any(|stage| was_in(&folder.join(stage)))
+        })
+    }
+
+    /// Whether the file at `path` has had such a removal, and its last change was not a removal.
+    fn has_changed_since(
+        &self,
+        path: &Path,
+        file: InodeId,
+        is_such: impl Fn(&Removal) -> bool,
+    ) -> bool {
         let Some(all @ [.., last]) = self.0.get(&file).map(Vec::as_slice) else { return false };
-        all.iter().any(|removal| self.was_at(removal, path))
+        all.iter().any(is_such)
             && symlink_metadata(path).is_ok_and(|it| {
                 (it.ctime(), it.ctime_nsec()) != (last.time.seconds, last.time.nanos.into())
             })

@@ -142,6 +142,12 @@ impl Namespace {
         }
     }
 
+    /// What `volume set-top` has last set, as the root volume's entry has it.
+    pub fn top(&self) -> Option<Ancestor> {
+        let (time, Inode { mode, uid, gid, .. }) = self.top?;
+        Some(Ancestor { dir: FileId::ROOT, mode, uid, gid, time })
+    }
+
     fn attach(&mut self, placement: &Placement) {
         for (dir, shown) in fixed_directories(placement) {
             self.fixed.entry(dir).or_default().add(shown, placement.volume);

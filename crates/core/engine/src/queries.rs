@@ -182,7 +182,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     /// One volume's entry in the map, as far as this node knows it.
     pub fn placement(&self, volume: VolumeId) -> Option<Placement> {
-        self.namespace.placement(volume)
+        let mut entry = self.namespace.placement(volume)?;
+        entry.way.extend(self.namespace.top().filter(|_| volume == VolumeId::ROOT));
+        Some(entry)
     }
 
     /// The top directory of the volume that has this name in a directory of another.

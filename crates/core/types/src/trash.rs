@@ -32,7 +32,7 @@ pub struct Trash {
     pub saved_tail: u64,
     /// What `gaps` was in the last backup.
     pub saved_gaps: u64,
-    /// The removals before this offset must go, because a disk is filling up.
+    /// The removals before this offset must go if they [may](Self::may_shed), because a disk is filling up.
     pub shed_to: u64,
     /// For how many seconds a removed file is kept, whether or not a backup needs it.
     pub retention_s: u64,
@@ -78,7 +78,12 @@ impl Trash {
             && self.awaits_backup(now)
             && (age < BACKUP_WAIT_S || self.is_held());
         let is_retained = self.retention_s > 0 && age <= self.retention_s;
-        offset < self.shed_to || !(is_awaited || is_retained)
+        (offset < self.shed_to && self.may_shed(removal)) || !(is_awaited || is_retained)
+    }
+
+    /// Whether a removal may be purged early, for the sake of a full disk. Under a hold it must be in a backup.
+    pub fn may_shed(&self, removal: &Removal) -> bool {
+        !self.is_held() || removal.span.start < self.saved_tail
     }
 
     fn awaits_backup(&self, now: Timestamp) -> bool {

@@ -74,7 +74,7 @@ pub use repository::{Access, Repository};
 pub use restore::follow;
 pub use restore::{
     MaybeMoved, RestoreOptions, RestorePlan, Restored, SET_ASIDE, SetAside, is_left_by_restore,
-    is_marker_name, is_unspent_marker,
+    is_marker_name, is_unspent_marker, names_added_by, original_path,
 };
 pub use retention::Retention;
 pub use verify::Verified;

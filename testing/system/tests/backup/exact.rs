@@ -145,3 +145,45 @@ fn a_user_is_not_erased_before_what_a_restore_has_set_aside_of_hers() {
     erase(top.join(report["set_aside"][0].as_str().unwrap()).join("ada")).unwrap();
     erase(top.join("ada")).unwrap();
 }
+
+#[test]
+fn an_erasure_covers_the_copies_that_restores_have_made_even_if_those_were_deleted() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (top, key) = (cluster.mount(1), repo.path("key"));
+    cluster.emberfs(&[&"volume", &"set", &top, &"--keep-deleted=1d"]).unwrap();
+    shell(&top, "mkdir -p example/ada example/bob");
+    repo.run(&top);
+    shell(&top, "echo secret >example/ada/expunged; rm example/ada/expunged");
+    repo.run(&top);
+    shell(&top, "echo secret >example/ada/new; echo kept >example/bob/new");
+    repo.ok(&[&"restore", &"/", &"--into", &top, &"--exact", &"--removed-since=1h ago"]);
+    let with_copies = repo.run(&top)["id"].as_str().unwrap().to_owned();
+    let ada = top.join("example/ada");
+    let erase =
+        || cluster.emberfs(&[&"erase", &"--yes", &ada, &"--repo", &repo.url, &"--key-file", &key]);
+    shell(&top, "rm -r EMBERFS-SET-ASIDE-*");
+    assert!(format!("{:?}", erase().unwrap_err()).contains("EMBERFS-REMOVED-"));
+    shell(&top, "rm -r EMBERFS-REMOVED-*/*/example/ada");
+    repo.run(&top);
+    erase().unwrap();
+
+    let [tree, trash] = ["tree", "trash"].map(|name| repo.path(name));
+    repo.ok(&[&"restore", &"/", &"--into", &tree, &"--at", &with_copies]);
+    repo.ok(&[&"restore", &"/", &"--into", &trash, &"--removed-since=1h ago"]);
+    cluster.emberfs(&[&"undelete", &top, &"--since=1h ago"]).unwrap();
+    for dir in [tree, trash, top] {
+        assert_eq!(shell(&dir, "grep -rh . | sort -u"), "kept\n", "{}", dir.display());
+    }
+}
+
+#[test]
+fn an_exact_restore_names_what_an_earlier_one_has_set_aside() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let top = cluster.mount(1);
+    repo.run(&top);
+    shell(&top, "echo mail >new");
+    let [first, second] =
+        [(); 2].map(|()| repo.ok(&[&"restore", &"/", &"--into", &top, &"--exact"]));
+    assert_eq!(first["set_aside_names"], 1);
+    assert_eq!(second["set_aside_earlier"], first["set_aside"]);
+}

@@ -55,6 +55,14 @@ fn a_held_path_cannot_be_erased_and_its_backups_keep_even_mail_that_came_and_wen
         &"--removed-since=1h ago",
     ]);
     assert_eq!(shell(&into, "cat EMBERFS-REMOVED-*/*/ada/cur/* | sort"), "first\nold\nsecond\n");
+    // The newest backup has no such home.
+    let into = repo.path("home");
+    repo.fails(
+        &[&"restore", &"/mail/example/aad", &"--into", &into, &"--removed-since=1h ago"],
+        "is not in",
+    );
+    repo.ok(&[&"restore", &"/mail/example/ada", &"--into", &into, &"--removed-since=1h ago"]);
+    assert_eq!(shell(&into, "cat EMBERFS-REMOVED-*/*/cur/* | sort"), "first\nold\nsecond\n");
 
     expect_failure(&mut emberfs(&[&"hold", &"remove", &home.join("cur")]), "no hold on");
     cluster.emberfs(&[&"hold", &"remove", &home]).unwrap();
@@ -128,6 +136,8 @@ fn a_hold_follows_mail_that_is_set_aside_and_a_home_that_is_renamed() {
     expect_failure(&mut emberfs(&[&"erase", &"--yes", &aside.join("ada")]), "is held");
 
     shell(&top, "mv ada other/lovelace");
+    let listed = emberfs(&[&"hold", &"list", &top]).output().unwrap();
+    assert!(String::from_utf8_lossy(&listed.stderr).contains("/example/ada does not exist"));
     for path in ["other", "other/lovelace", "other/lovelace/cur"] {
         expect_failure(&mut emberfs(&[&"erase", &"--yes", &top.join(path)]), "has been renamed");
     }
@@ -173,4 +183,30 @@ fn a_restore_finds_what_was_removed_at_its_very_path_or_from_a_directory_that_wa
         repo.ok(&[&"restore", &path, &"--into", &into, &"--removed-since=1h ago"]);
         assert_eq!(shell(&into, "cd EMBERFS-REMOVED-*/*; grep -r ."), format!("{found}\n"));
     }
+}
+
+#[test]
+#[should_panic(expected = "the mail is missing")]
+fn known_bug_removed_since_misses_a_directory_that_came_and_left_between_two_backups() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let top = cluster.mount(1);
+    shell(&top, "mkdir ada");
+    repo.run(&top);
+    shell(&top, "mkdir ada/box; echo mail >ada/box/1; rm ada/box/1; mv ada/box elsewhere");
+    repo.run(&top);
+    repo.ok(&[&"restore", &"/ada", &"--into", &repo.path("into"), &"--removed-since=1h ago"]);
+    assert_eq!(shell(&repo.path("into"), "grep -rh . || true"), "mail\n", "the mail is missing");
+}
+
+#[test]
+#[should_panic(expected = "the held mail has been erased")]
+fn known_bug_a_hold_misses_a_rename_of_what_no_backup_has_at_the_held_path() {
+    let (mut cluster, repo) = (healthy(builder()), Repo::in_directory());
+    repo.configure(&mut cluster, "interval_s = 0");
+    let top = cluster.mount(1);
+    shell(&top, "mkdir ada; echo mail >ada/1");
+    cluster.emberfs(&[&"hold", &"add", &top.join("ada")]).unwrap();
+    shell(&top, "mv ada lovelace");
+    let erased = cluster.emberfs(&[&"erase", &"--yes", &top.join("lovelace")]);
+    assert!(erased.is_err(), "the held mail has been erased");
 }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -130,6 +130,10 @@ fn a_mount_follows_new_backups_prunes_and_erasures_and_gives_eio_for_damage() {
 
     let (open, key) = (File::open(latest.join("ada/1")).unwrap(), repo.path("key"));
     open.read_at(&mut [0], 0).unwrap();
+    // This call asks for no attributes before it uses the kernel's cache.
+    let sink = File::create("/dev/null").unwrap();
+    let send = || rustix::fs::sendfile(&sink, &open, Some(&mut 0), 1);
+    assert_eq!(send(), Ok(1));
     cluster
         .emberfs(&[&"erase", &top.join("ada"), &"--yes", &"--repo", &repo.url, &"--key-file", &key])
         .unwrap();
@@ -137,6 +141,7 @@ fn a_mount_follows_new_backups_prunes_and_erasures_and_gives_eio_for_damage() {
         (!latest.join("ada").exists() && !first.join("ada").exists()).then_some(())
     })
     .unwrap();
+    wait_for("the cache to be dropped", || send().err()).unwrap();
     assert!(open.read_at(&mut [0], 0).is_err() && fs::read_dir(&latest).unwrap().count() == 1);
     repo.ok(&[&"prune", &"--keep-last=1"]);
     wait_for("the prune", || (mounted.names().len() == 1).then_some(())).unwrap();
@@ -170,4 +175,35 @@ fn a_mount_gives_nobody_more_than_the_file_system_did_and_ends_on_a_signal() {
         kill_process(Pid::from_child(&mounted.server), Signal::TERM).unwrap();
         assert!(mounted.server.wait().unwrap().success() && mounted.names().is_empty());
     }
+}
+
+#[test]
+fn a_mount_of_a_volume_obeys_a_top_that_was_closed_after_the_volume_was_made() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (top, volume) = (cluster.mount(1), cluster.mount(1).join("mail"));
+    cluster.emberfs(&[&"volume", &"create", &volume]).unwrap();
+    shell(&volume, "echo mail >1");
+    cluster.emberfs(&[&"volume", &"set-top", &top, &"--mode=750", &"--gid=7"]).unwrap();
+    let has_heard = |node| fs::metadata(cluster.mount(node)).unwrap().gid() == 7;
+    wait_for("every node to hear of it", || cluster.nodes().all(has_heard).then_some(())).unwrap();
+    repo.run(&volume);
+    shell(repo.dir.path(), "chmod 755 .");
+    let _mounted = repo.mount(&repo.path("mount"), "/mail", &[&"--allow-users"]);
+    let readers = "for id in 7 8; do setpriv --reuid $id --regid $id --clear-groups cat mount/latest/1 >/dev/null && echo $id; done; true";
+    assert_eq!(shell(repo.dir.path(), readers), "7\n");
+}
+
+#[test]
+fn no_path_leads_through_a_half_restored_directory() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let top = cluster.mount(1);
+    shell(&top, "mkdir -p ada/cur bob/cur; echo mail | tee ada/cur/1 bob/cur/1");
+    repo.run(&top);
+    // A directory in the place of a file makes the restore fail, and leave its marker.
+    shell(&top, "rm ada/cur/1; mkdir -p ada/cur/1/in-the-way");
+    repo.fails(&[&"restore", &"/ada", &"--into", &top.join("ada"), &"--overwrite"], "NOT restored");
+    repo.run(&top);
+    let mounted = repo.mount(&repo.path("mount"), "/", &[]);
+    assert_eq!(errno(fs::read_dir(mounted.latest().join("ada/cur"))), Some(Errno::IO));
+    assert_eq!(fs::read(mounted.latest().join("bob/cur/1")).unwrap(), b"mail\n");
 }

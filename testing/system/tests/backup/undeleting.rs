@@ -38,6 +38,23 @@ fn a_second_undelete_completes_the_other_folders_and_doubles_no_message() {
 }
 
 #[test]
+fn a_second_undelete_fails_if_a_link_that_has_come_back_was_renamed() {
+    let cluster = healthy(builder());
+    let home = cluster.mount(1);
+    cluster.emberfs(&[&"volume", &"set", &home, &"--keep-deleted=1d"]).unwrap();
+    shell(
+        &home,
+        "mkdir -p new cur .Old/cur; echo 1 >new/1; ln new/1 .Old/cur/2; rm new/1 .Old/cur/2",
+    );
+    json_of(&mut undelete(&home.join("new")));
+    shell(&home, "mv new/1 cur/1:2,S");
+    crate::expect_failure(&mut undelete(&home), ".Old/cur/2, may still be missed");
+    json_of(&mut undelete(&home.join(".Old")));
+    json_of(&mut undelete(&home));
+    assert_eq!(shell(&home, "find . -type f | LC_ALL=C sort"), "./.Old/cur/2\n./cur/1:2,S\n");
+}
+
+#[test]
 fn undelete_fails_for_what_a_later_removal_of_the_same_name_hides() {
     let cluster = healthy(builder());
     let mount = cluster.mount(1);

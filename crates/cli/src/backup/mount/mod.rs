@@ -53,8 +53,12 @@ impl Mount {
         config.acl = if self.allow_users { SessionACL::All } else { SessionACL::Owner };
         config.n_threads = Some(THREADS);
         let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
-        let session = Session::new(Server::new(history), &self.dir, &config);
+        let server = Server::new(history);
+        let evict = server.evictor();
+        let session = Session::new(server, &self.dir, &config);
         let mut session = session.with_context(|| format!("cannot mount on {dir}"))?;
+        let kernel = session.notifier();
+        thread::spawn(move || evict(kernel));
         let mut unmounter = session.unmount_callable();
         thread::spawn(move || {
             signals.forever().next();

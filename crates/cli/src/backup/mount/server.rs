@@ -6,18 +6,18 @@
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::fmt::Display;
-use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
+use std::{io, thread};
 
 use chrono::{DateTime, Utc};
 use emberfs_backup::{Attributes, Contents, History, Item};
 use emberfs_types::{Timestamp, Xattrs};
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
-    KernelConfig, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEmpty,
+    KernelConfig, LockOwner, Notifier, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEmpty,
     ReplyEntry, ReplyOpen, ReplyXattr, Request,
 };
 use rustix::process::{getegid, geteuid};
@@ -29,17 +29,19 @@ const LATEST: &str = "latest";
 const LATEST_NUMBER: INodeNo = INodeNo(2);
 /// What a listing gives as the number of a name that has not been looked up.
 const UNKNOWN_NUMBER: INodeNo = INodeNo(u64::MAX);
+/// [`History`] knows of an erasure soon enough to leave this much of the promised second.
+const EVICT_EVERY: Duration = Duration::from_millis(200);
 const BLOCK_BYTES: u32 = 128 << 10;
 
 type Answer<T> = Result<T, Errno>;
 type Listing = Vec<(INodeNo, FileType, OsString)>;
 
 pub struct Server {
-    history: History<'static>,
+    history: Arc<History<'static>>,
     began: SystemTime,
     /// What the kernel knows, and how often it has looked each up.
     items: Mutex<HashMap<INodeNo, (Item<'static>, u64)>>,
-    files: Handles<Contents<'static>>,
+    files: Arc<Handles<Contents<'static>>>,
     listings: Handles<Listing>,
 }
 
@@ -75,8 +77,29 @@ impl<T> Handles<T> {
 
 impl Server {
     pub fn new(history: History<'static>) -> Self {
-        let (files, listings) = (Handles::new(), Handles::new());
-        Self { history, began: SystemTime::now(), items: Mutex::default(), files, listings }
+        let (files, listings) = (Arc::new(Handles::new()), Handles::new());
+        Self {
+            history: history.into(),
+            began: SystemTime::now(),
+            items: Mutex::default(),
+            files,
+            listings,
+        }
+    }
+
+    /// The work of a thread that takes erased files out of the kernel's cache. `sendfile` and mappings use
+    /// cached pages without any request.
+    pub fn evictor(&self) -> impl FnOnce(Notifier) + use<> {
+        let (history, files) = (Arc::clone(&self.history), Arc::clone(&self.files));
+        move |kernel| loop {
+            thread::sleep(EVICT_EVERY);
+            let open: Vec<_> = lock(&files.open).values().cloned().collect();
+            for file in open.iter().filter(|it| !matches!(history.is_erased(it.item()), Ok(false)))
+            {
+                // It fails if the file has just been closed.
+                _ = kernel.inval_inode(describe(file.item()).ino, 0, 0);
+            }
+        }
     }
 
     fn known(&self, number: INodeNo) -> Answer<Item<'static>> {

@@ -1,4 +1,4 @@
-//! Purges the volume's trash from its head: what has expired, and everything while a disk is short of room.
+//! Purges the volume's trash from its head: what has expired, and all that no hold keeps while a disk is short of room.
 //!
 //! A change that needs room waits for some seconds before it fails, so it gets the trash's space.
 
@@ -34,8 +34,10 @@ impl Primary {
         let is_short = env.replicator.space_low(self.volume)
             || ran_short.map_or(Duration::MAX, |at| now - at) < ROOM_WAIT;
         let due = self.purger.page.iter().take(BATCH);
-        let due: Vec<_> =
-            due.take_while(|it| is_short || trash.has_expired(it, wall)).cloned().collect();
+        let due: Vec<_> = due
+            .take_while(|it| (is_short && trash.may_shed(it)) || trash.has_expired(it, wall))
+            .cloned()
+            .collect();
 
         // The inodes that must be read from disk are all fetched at once.
         let (mut readable, mut ready, mut must_wait) = (Vec::new(), 0, false);

@@ -101,6 +101,29 @@ fn a_shortage_on_any_copy_empties_the_trash_and_is_recorded_for_the_next_backup(
 }
 
 #[test]
+fn under_a_hold_a_shortage_takes_only_what_a_backup_has() {
+    for level in [None, Some(SpaceLevel::Low)] {
+        let rig = &mut Rig::new();
+        let message = rig.create(A);
+        let root = Open { file: FileId::ROOT, ..message };
+        rig.call(message, write("mail")).unwrap();
+        tell(rig, root, TrashOp::Retain(86_400)).unwrap();
+        tell(rig, root, TrashOp::AwaitBackup(TrashMark::HOLD)).unwrap();
+        if let Some(level) = level {
+            rig.report_space_of(&[B], level);
+        }
+        rig.run(A_WHILE);
+        rig.call(root, Op::Remove { name: name_of(message), directory: false }).unwrap();
+        rig.call(message, Op::Release).unwrap();
+        tell(rig, root, TrashOp::Shed).unwrap();
+        rig.report_space_of(&[B], SpaceLevel::Low);
+        assert_eq!(report(rig, root).unwrap().held, MESSAGE);
+        tell(rig, root, TrashOp::Saved { tail: u64::MAX, gaps: 0 }).unwrap();
+        assert_eq!(report(rig, root).unwrap().held, Usage::default());
+    }
+}
+
+#[test]
 fn a_file_outlasts_its_backup_for_the_retention_and_no_longer() {
     let rig = &mut Rig::new();
     let (root, message) = expunge_after(rig, TrashOp::Retain(7));

@@ -39,7 +39,7 @@ impl<A: SharedArea> Transaction<'_, A> {
         // What a follower removes may have been erased, or only renamed.
         let is_logged = !is_lock && !self.volume.standby.is_on;
         let mut trash = self.volume.trash.filter(|trash| trash.is_on(time) && is_logged)?;
-        if self.context.space_low {
+        if self.context.space_low && !trash.is_held() {
             (trash.gaps, trash.complete_since) = (trash.gaps + 1, time);
             self.push(Change::put_meta(MetaKey::Trash, &trash));
             return None;

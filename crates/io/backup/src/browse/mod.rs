@@ -25,7 +25,7 @@ use crate::restore::{Node, Sources, View, download, has_path, next_extent, open_
 use crate::{Error, Repository, Result, parallel};
 use fresh::Fresh;
 
-const ERASURES_LIFE_MAX: Duration = Duration::from_secs(1);
+const ERASURES_LIFE_MAX: Duration = Duration::from_millis(700);
 const TIMES_LIFE_MAX: Duration = Duration::from_secs(10);
 /// An index can take 90 MB.
 const INDEXES_CACHED: usize = 16;

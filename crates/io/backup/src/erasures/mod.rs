@@ -2,7 +2,7 @@
 //!
 //! A record is an empty object, `erasures/VOLUME/PATH/TIME_ORIGIN`, whose name holds only pseudonyms.
 //! It hides the path in that volume's backups from before the erasure. Whatever has been put at the
-//! same path since is restored as usual.
+//! same path since is restored as usual. It also hides the [copies](original_path) that restores have made of the path.
 //!
 //! A backup is from before an erasure if its snapshot lacks that. But an accepted loss can take the erasure
 //! from the volume, and so from all later snapshots. So that test holds only within one history. The name
@@ -12,6 +12,7 @@
 //! exists or is running is dated after the erasure, a second record has its date, and an origin that no volume has.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Mutex;
 
@@ -21,7 +22,7 @@ use crate::crypto::is_pseudonym;
 use crate::index::{Index, Key, Part, Value};
 use crate::manifest::{BackupId, Manifest, Origin, Summary, date};
 use crate::repository::VolumeStore;
-use crate::restore::{has_in_trash, held_in_trash};
+use crate::restore::{has_in_trash, held_in_trash, names_added_by, original_path};
 use crate::{Error, Repository, Result, parallel};
 
 /// An erasure, as its volume has recorded it.
@@ -125,52 +126,70 @@ impl Erased<'_> {
         if self.later.is_empty() {
             return false;
         }
-        let prefix = self.repository.prefix(path);
-        let mut ends = prefix.match_indices('/').map(|(at, _)| at).chain([prefix.len()]);
-        ends.any(|end| self.later.contains(&prefix[..end]))
+        self.prefixes(path).iter().any(|prefix| {
+            let mut ends = prefix.match_indices('/').map(|(at, _)| at).chain([prefix.len()]);
+            ends.any(|end| self.later.contains(&prefix[..end]))
+        })
     }
 
     /// Whether anything at or below `path` has.
     pub fn reaches_into(&self, path: &[u8]) -> bool {
-        self.has_any_below(&self.repository.prefix(path))
+        self.prefixes(path).iter().any(|prefix| self.has_any_below(prefix))
     }
 
     /// The erased paths at, above or below `path`, as pseudonyms.
     pub fn around(&self, path: &[u8]) -> Vec<String> {
-        let prefix = self.repository.prefix(path);
-        let is_related = |it: &&String| it.starts_with(&prefix) || prefix.starts_with(*it);
+        let prefixes = self.prefixes(path);
+        let is_related =
+            |it: &&String| prefixes.iter().any(|own| it.starts_with(own) || own.starts_with(*it));
         self.later.iter().filter(is_related).cloned().collect()
     }
 
     /// Whether a file that lost this path at that time was erased with it.
     pub fn covers_removal(&self, path: &[u8], time: Timestamp) -> bool {
         let mut since = self.earlier.iter().filter(|record| time <= record.time);
-        since.any(|record| self.repository.prefix(path).starts_with(&record.prefix))
+        since.any(|record| self.prefixes(path).iter().any(|it| it.starts_with(&record.prefix)))
             || self.covers(path)
     }
 
     /// The entries that lead to erased paths, in the index of the volume at `top`.
     pub fn entries(&self, index: &Index<'_>, top: &str) -> Result<BTreeSet<Key>> {
         let mut found = BTreeSet::new();
-        let mut waiting = vec![(InodeId::ROOT, self.repository.prefix(top.as_bytes()))];
+        // Each directory has a prefix, and the number of names below it that a restore has added to a path.
+        let mut waiting = vec![(InodeId::ROOT, self.repository.prefix(top.as_bytes()), 0)];
         let is_all_erased = self.covers(top.as_bytes());
-        waiting.retain(|(_, prefix)| is_all_erased || self.has_any_below(prefix));
-        while let Some((dir, above)) = waiting.pop() {
+        waiting.retain(|(_, prefix, _)| is_all_erased || self.has_any_below(prefix));
+        while let Some((dir, above, added)) = waiting.pop() {
             let mut rows = index.inode(dir);
             while let Some((key, value)) = rows.next()? {
                 let (Part::Entry(name), Value::Entry { inode, .. }) = (&key.part, value) else {
                     continue;
                 };
+                if added > 0 {
+                    waiting.push((inode, above.clone(), added - 1));
+                    continue;
+                }
                 let name = Name::from(name.clone());
                 let prefix = above.clone() + &self.repository.prefix(name.as_bytes());
                 if is_all_erased || self.later.contains(&prefix) {
                     found.insert(key);
+                    continue;
                 } else if self.has_any_below(&prefix) {
-                    waiting.push((inode, prefix));
+                    waiting.push((inode, prefix, 0));
                 }
+                let added = names_added_by(OsStr::from_bytes(name.as_bytes()));
+                waiting.extend(added.map(|count| (inode, above.clone(), count - 1)));
             }
         }
         Ok(found)
+    }
+
+    /// The prefix of a path, and that of its original if it is a copy.
+    fn prefixes(&self, path: &[u8]) -> Vec<String> {
+        let given = std::path::Path::new(OsStr::from_bytes(path));
+        let original = Some(original_path(given)).filter(|it| it != given);
+        let paths = [given].into_iter().chain(original.as_deref());
+        paths.map(|it| self.repository.prefix(it.as_os_str().as_bytes())).collect()
     }
 
     fn has_any_below(&self, prefix: &str) -> bool {

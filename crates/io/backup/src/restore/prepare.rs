@@ -7,17 +7,19 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use chrono::{DateTime, Utc};
 use emberfs_types::Kind;
 use rustix::process::geteuid;
 
 use super::half_restored::{self, Unfinished};
 use super::marker::{Marker, Terms};
-use super::plan::{resolve, top};
+use super::plan::{has_path, resolve, top};
 use super::temporary::Temporaries;
 use super::tree::DISPLACED;
 use super::walk::{self, Owners};
 use super::{
-    RestoreOptions, RestorePlan, Start, directory_attributes, join, moved, no_backup_of_volume,
+    RestoreOptions, RestorePlan, Start, directory_attributes, has_in_trash, join, moved,
+    no_backup_of_volume,
 };
 use crate::index::{Attributes, Index};
 use crate::{Error, Result, Summary};
@@ -45,7 +47,10 @@ impl RestorePlan<'_> {
         {
             return Err(no_backup_of_volume(&join(Path::new("/"), top)));
         }
-        let outermost = self.outermost();
+        let outermost = match (self.outermost(), options.removed_since.filter(|_| !options.exact)) {
+            (Err(Error::Refused(_)), Some(since)) if self.is_only_in_trash(since)? => Ok(None),
+            (found, _) => found,
+        };
         let can_go_on = options.keep_going.is_some() && self.backups.len() > 1;
         let outermost = match outermost {
             Err(error) if !(can_go_on && Error::is_damage(&error)) => return Err(error),
@@ -102,6 +107,25 @@ impl RestorePlan<'_> {
         let Some(backup) = self.holder() else { return Ok(None) };
         let index = self.repository.index(backup)?;
         Ok(self.start(backup, &index)?.map(|start| (index, start)))
+    }
+
+    /// Whether the backup lacks the path, and it or an earlier one since that time has some of it in its trash.
+    fn is_only_in_trash(&self, since: DateTime<Utc>) -> Result<bool> {
+        let (Some(backup), path) = (self.holder(), self.whole_path()) else { return Ok(false) };
+        if has_path(&self.repository.index(backup)?, backup, &path)? != Some(false) {
+            return Ok(false);
+        }
+        let volume = self.repository.volume(backup.origin.path.as_bytes());
+        let ids = volume.backups()?.into_iter().rev().skip_while(|&id| id > backup.id);
+        for id in ids.take_while(|id| id.time() >= since - moved::MARGIN) {
+            let found = volume
+                .manifest(id)
+                .and_then(|it| has_in_trash(&volume, it, path.as_os_str().as_bytes()));
+            if moved::unless_unreachable(found)? == Some(true) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The directories above the path. `index` is that of the backup which holds the path, if one does.

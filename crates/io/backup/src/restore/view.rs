@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use emberfs_types::{InodeId, Kind, Name, Xattrs};
+use quick_cache::sync::Cache;
 use rustix::process::{getegid, geteuid};
 
 use super::contents::{download_xattrs, open_inode};
@@ -26,6 +27,7 @@ use crate::{Error, Result, parallel};
 
 /// How many files' attributes one thread looks up at a time.
 const PORTION: usize = 32;
+const DIRECTORIES_CACHED: usize = 256;
 
 /// Gives a view what it needs of a backup. Erasures can come at any time, so the indexes hide nothing.
 pub trait Sources<'a>: Sync {
@@ -40,6 +42,8 @@ pub struct View<'a> {
     volumes: BTreeMap<PathBuf, Option<usize>>,
     tops: BTreeSet<PathBuf>,
     above: Directories,
+    /// Whether a directory of one of the plan's backups is half restored.
+    has_marker: Cache<(usize, InodeId), bool>,
     /// The directories that led to the path.
     pub way: Vec<Attributes>,
     pub top: Node,
@@ -102,7 +106,15 @@ impl<'a> View<'a> {
         drop(held);
         let attributes = shown(kept, above.get(Path::new("")).map(|it| it.0));
         let top = Node { path: PathBuf::new(), attributes, saved };
-        Ok(Self { plan, volumes, tops, above, way, top })
+        Ok(Self {
+            plan,
+            volumes,
+            tops,
+            above,
+            has_marker: Cache::new(DIRECTORIES_CACHED),
+            way,
+            top,
+        })
     }
 
     pub fn backup_of(&self, saved: &Saved) -> &Summary {
@@ -125,6 +137,7 @@ impl<'a> View<'a> {
         } else if let Some((own, key)) = self.contents_of(dir)?.zip(Name::new(name.as_bytes()).ok())
         {
             let index = sources.index(self.backup_of(own))?;
+            self.expect_no_marker(&index, own)?;
             if let Some(Value::Entry { inode, .. }) = index.get(&Key::entry(own.inode, key))? {
                 saved = Some(Saved { inode, path: own.path.join(name), ..*own });
             } else if index.get(&Key::extent(own.inode, 0))? == Some(Value::Unreadable) {
@@ -169,6 +182,27 @@ impl<'a> View<'a> {
             ),
             (None, _) => Ok(Xattrs::default()),
         }
+    }
+
+    /// Fails for a directory that is half restored. As in a restore, damage to its other entries does not count.
+    fn expect_no_marker(&self, index: &Index<'_>, dir: &Saved) -> Result<()> {
+        let marked = &self.backup_of(dir).addenda.upkeep.marked;
+        if marked.as_ref().is_some_and(|it| !it.contains(&dir.inode)) {
+            return Ok(());
+        }
+        let look = || {
+            let listing = tree::list(index, &(dir.inode, PathBuf::new()));
+            match listing.and_then(|it| half_restored::in_listing(index, &it, &dir.path)) {
+                Err(error) if error.is_damage() || matches!(error, Error::Unreadable(_)) => {
+                    Ok(false)
+                }
+                found => found.map(|it| !it.is_empty()),
+            }
+        };
+        if self.has_marker.get_or_insert_with(&(dir.backup, dir.inode), look)? {
+            return Err(Error::Refused(half_restored::reason(&dir.path)));
+        }
+        Ok(())
     }
 
     /// Whether this is the top, and the path is not a directory.

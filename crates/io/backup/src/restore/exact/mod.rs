@@ -24,7 +24,7 @@ use rustix::process::geteuid;
 
 use super::target::{Place, Target, lock, make_private_directory, rename_unless_taken};
 use super::temporary::Temporaries;
-use super::{marker, moved};
+use super::{marker, names_added_by};
 use crate::Result;
 pub use compare::Found;
 
@@ -41,6 +41,8 @@ pub struct Exact {
     spares_restores: bool,
     /// By the directory that each is in.
     directories: Mutex<BTreeMap<PathBuf, Arc<OwnedFd>>>,
+    /// Those of earlier restores and attempts, which it has passed over.
+    earlier: Mutex<BTreeSet<PathBuf>>,
     /// The directory that takes the names of each of the target's.
     mirrors: Cache<PathBuf, Arc<OwnedFd>>,
     count: AtomicU64,
@@ -53,6 +55,8 @@ pub struct Exact {
 pub struct SetAside {
     /// The directories that have it, relative to the target.
     pub directories: Vec<PathBuf>,
+    /// Those that earlier restores have made. One that was interrupted has not named its own.
+    pub earlier: Vec<PathBuf>,
     /// How many names were moved. A directory counts as one.
     pub names: u64,
 }
@@ -69,13 +73,22 @@ impl Exact {
     }
 
     fn named(name: String, spares_restores: bool) -> Self {
-        let (directories, count, kept) = Default::default();
-        Self { name, spares_restores, directories, mirrors: Cache::new(OPEN_MAX), count, kept }
+        let (directories, earlier, count, kept) = Default::default();
+        Self {
+            name,
+            spares_restores,
+            directories,
+            earlier,
+            mirrors: Cache::new(OPEN_MAX),
+            count,
+            kept,
+        }
     }
 
     pub fn report(&self) -> SetAside {
         let directories = lock(&self.directories).keys().map(|dir| dir.join(&self.name)).collect();
-        SetAside { directories, names: self.count.load(Relaxed) }
+        let earlier = lock(&self.earlier).iter().cloned().collect();
+        SetAside { directories, earlier, names: self.count.load(Relaxed) }
     }
 }
 
@@ -91,6 +104,12 @@ impl Target {
         let Some(exact) = &self.exact else { return Ok(()) };
         for name in self.names_in(dir).map_err(self.error(dir))? {
             let path = &dir.join(&name);
+            if name.as_bytes().starts_with(PREFIX.as_bytes())
+                && name != *exact.name
+                && self.is_of_a_restore(path, &name)
+            {
+                lock(&exact.earlier).insert(path.clone());
+            }
             if wanted.contains(&**path)
                 || volumes.contains(path)
                 || (exact.spares_restores && self.is_of_a_restore(path, &name))
@@ -153,10 +172,7 @@ impl Target {
         };
         Temporaries::maker_of(name).is_some()
             || (marker::is_name(name) && marker::is_marker(self, path))
-            || ([PREFIX, moved::PREFIX, moved::REMOVED]
-                .iter()
-                .any(|it| name.as_bytes().starts_with(it.as_bytes()))
-                && is_own(FileType::Directory))
+            || (names_added_by(name).is_some() && is_own(FileType::Directory))
     }
 
     /// The directory that takes what is set aside in `dir`. The way there never leaves a private directory.
