@@ -36,8 +36,9 @@ def case() -> list[str]:
 
     store.intercept = gather
     commands = [subprocess.Popen(f"emberfs hold add {home} {store.repo}".split()) for home in homes]
-    complaints = [f"`hold add {home}` has failed" for home, it in zip(homes, commands) if it.wait()]
-    unheld = [home for home in homes if f"{os.path.basename(home)} is held" not in run(f"emberfs erase --yes {home} {store.repo}")[1]]
+    complaints = [f"`hold add {home}` has failed" for home, it in zip(homes, commands, strict=True) if it.wait()]
+    answers = {home: run(f"emberfs erase --yes {home} {store.repo}")[1] for home in homes}
+    unheld = [home for home in homes if f"{os.path.basename(home)} is held" not in answers[home]]
     return complaints + [f"`erase` has not found the hold on {home}" for home in unheld]
 
 
