@@ -18,4 +18,4 @@ Dovecot logged `Broken file … dovecot-uidlist: UIDs not ordered`. Sieve keeps 
 
 ## What was done
 
-It is listed among the smaller bugs. Keep a volume's quota above what its users' own quotas allow.
+It was listed among the smaller bugs, until [ML12](ml12-quota-reuses-uids.md) showed that it loses mail. Keep a volume's quota above what its users' own quotas allow.

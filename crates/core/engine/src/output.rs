@@ -32,6 +32,8 @@ pub enum Output {
     Relay(ShardId, NodeId, Message),
     /// A lock that calls are queueing for has changed hands. This is a hint for scheduling only.
     LockPassed,
+    /// This process holds a lock file, and the next answer refuses its change for lack of room. Kill it first if it is in `fail_stop`.
+    NoRoomUnderLock(ProcessId),
     /// Look at one process. Calls wait for [`HostEvent::Inspected`](crate::HostEvent::Inspected).
     Inspect(Inspection),
     /// Look at all processes, and report back with [`HostEvent::Searched`](crate::HostEvent::Searched).

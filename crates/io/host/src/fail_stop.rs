@@ -38,14 +38,24 @@ impl FailStop {
     /// Must come before an error is given to a thread. Until then the thread cannot end, so its
     /// number is still its own.
     pub fn before_error(&self, tid: u32, errno: Errno) {
-        if errno == Errno::EIO
-            && self.covers(tid)
+        if errno == Errno::EIO {
+            self.kill(tid, "EIO");
+        }
+    }
+
+    /// Likewise for `EDQUOT` or `ENOSPC` under a lock file. Dovecot then hands out a UID that it could not record.
+    pub fn before_refusal(&self, tid: u32) {
+        self.kill(tid, "EDQUOT or ENOSPC under a lock file");
+    }
+
+    fn kill(&self, tid: u32, error: &str) {
+        if self.covers(tid)
             && let Some(pid) = crate::pid(tid)
         {
             let killed = kill_process(pid, Signal::KILL).is_ok();
             warn!(
                 pid = tid,
-                killed, "killing a program in place of giving it EIO, as `fail_stop` asks"
+                killed, "killing a program in place of giving it {error}, as `fail_stop` asks"
             );
         }
     }

@@ -228,6 +228,12 @@ impl<L: RecoveryTable> Writers<L> {
         self.locks.files.contains_key(&(dir, name.clone(), process))
     }
 
+    /// Whether the caller holds a lock file other than the file that its call concerns.
+    pub fn is_under_lock_file(&self, call: &Call) -> bool {
+        let is_callers = |it: &(&(_, _, ProcessId), _)| it.0.2 == call.caller.process;
+        self.locks.files.iter().filter(is_callers).any(|(_, held)| held.1 != Some(call.file))
+    }
+
     pub fn removed_lock_file(&mut self, call: &Call, name: &Name) {
         let held = self.locks.files.remove(&(call.file, name.clone(), call.caller.process));
         self.release(held.map(|it| (it.0, it.3)));

@@ -286,6 +286,12 @@ impl Route {
             _ => {}
         }
         if let Some(id) = id {
+            // One that cannot even write its lock file gives the lock up, and can still read.
+            if matches!(answer, Err(Errno::EDQUOT | Errno::ENOSPC))
+                && writers.is_under_lock_file(call)
+            {
+                shared.outputs.push_back(crate::Output::NoRoomUnderLock(call.caller.process));
+            }
             shared.answer(id, answer);
         }
     }

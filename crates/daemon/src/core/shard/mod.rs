@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use emberfs_admin::{Config, ConfigError};
 use emberfs_engine::{HostEvent, Message, Output, SyncPoint};
-use emberfs_host::{Handles, ProcStatus};
+use emberfs_host::{FailStop, Handles, ProcStatus};
 use emberfs_net::{Accepted, Endpoint, Lane, Net, Settings, Tls, Traffic};
 use emberfs_shm::now;
 use emberfs_shm_server::{Server, Tree};
@@ -107,6 +107,7 @@ pub struct Shard {
     handles: Handles,
     volume_admin: VolumeAdmin,
     inspector: Inspector,
+    fail_stop: FailStop,
     /// Bounded by the threads that wait in the kernel.
     syncs: Vec<(SyncPoint, Arc<NodeSync>)>,
     activity: Activity,
@@ -209,6 +210,7 @@ impl Shard {
             volume_admin: VolumeAdmin::default(),
             syncs: Vec::new(),
             inspector: Inspector::new(config)?,
+            fail_stop: config.fail_stop(),
             activity: Activity::default(),
             inputs,
             messages: Vec::new(),
@@ -521,6 +523,7 @@ impl Shard {
                     }
                     Output::StopLogging => self.library.stop_logging(),
                     Output::Watched(volume, events) => self.common.notifier.notify(volume, events),
+                    Output::NoRoomUnderLock(process) => self.fail_stop.before_refusal(process.pid),
                     Output::LockPassed => poller.note_handoff(self.now),
                     Output::Send(to, message) => self.send(to, message),
                     Output::Store(job) => self.jobs.push(job),
