@@ -1,6 +1,7 @@
 //! Checks that a node's settings cover the Dovecot that runs beside it.
 
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use emberfs_admin::{Config, DOVECOT};
 
@@ -11,6 +12,20 @@ pub fn running_programs() -> Vec<PathBuf> {
     programs
         .filter(|program| program.parent().is_some_and(|dir| dir.ends_with("dovecot")))
         .collect()
+}
+
+/// The format, such as `maildir`, in which this machine's Dovecot keeps mail on `mount`. A home that only a userdb names is missed.
+pub fn format_on(mount: &Path) -> Option<String> {
+    let output = Command::new("doveconf").arg("-n").output().ok()?;
+    let settings = String::from_utf8_lossy(&output.stdout);
+    let value = |name| settings.lines().find_map(|it| it.strip_prefix(name)?.strip_prefix(" = "));
+    // Dovecot 2.4 has split `mail_location` in two.
+    let (format, path) = value("mail_location").map_or_else(
+        || value("mail_driver").zip(value("mail_path")),
+        |location| location.split_once(':'),
+    )?;
+    let path = if path.starts_with('/') { path } else { value("mail_home")? };
+    Path::new(path).starts_with(mount).then(|| format.into())
 }
 
 /// What a node's configuration lacks for these programs.
