@@ -264,7 +264,7 @@ impl Region for Standby<'_> {
         })?;
         print(match kind {
             Kind::Real => {
-                "The cluster is writable, and the repository belongs to it. The mail software can start now."
+                "The cluster is writable, and the repository belongs to it. The mail software can start now, but for Dovecot first run its example's `skip-uids`."
             }
             _ => "The cluster is writable. This command has left the repository as it was.",
         });

@@ -145,7 +145,7 @@ fn a_lost_cluster_is_restored_by_a_second_attempt_that_keeps_the_first_ones_file
         ("s3://bucket/prefix", repo.url.as_ref()),
         ("backup.key", &key),
     ];
-    let [restore] = commands("The whole cluster is lost", &paths);
+    let [restore, _skip_uids] = commands("The whole cluster is lost", &paths);
     let has_the_mail = |it: &Path| (900_000..1 << 20).contains(&it.metadata().unwrap().len());
     let pack = repo.objects("data").into_iter().find(|it| has_the_mail(it)).unwrap();
     fs::rename(&pack, repo.path("away")).unwrap();
