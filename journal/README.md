@@ -84,6 +84,8 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Does the backlog shrink after a stall?](backlog-after-a-stall.md)
 - [Extended attributes and holes](extended-attributes.md)
 - [Real mail software](mail.md)
+- [What the Dovecots pass to each other](between-dovecots.md)
+- [Skipping UIDs after a return to a backup](skipping-uids.md)
 - [What bounds a Maildir delivery, and Dovecot's](deliveries.md)
 - [The three commits of a Dovecot delivery](dovecot-commits.md)
 - [Deferring the commits of links, renames and closes](deferring.md)
@@ -717,6 +719,14 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [V25c, V25d, V25e. More calls met a placeholder behind a link to `/dev/fd`](bugs/v25c-paths-through-placeholders.md)
 - [TL1. Exim and OpenSMTPD bounced mail when `dovecot-lda` was killed](bugs/tl1-killed-lda-bounces.md)
 - [RL8. Sieve skipped a filter as its node started](bugs/rl8-sieve-skips-filter.md)
+- [ML1. With Dovecot 2.4, mail that came by the LMTP socket was bounced](bugs/ml1-socket-bounces.md)
+- [ML2 to ML10. The mail examples had been tested small, and on the usual path](bugs/ml2-to-ml10-mail-examples.md)
+- [ML11. With mdbox, a fault undid an `EXPUNGE` that had got OK](bugs/ml11-signal-undoes-expunge.md)
+- [ML12. At a volume's quota, one UID was given to two messages, and mail was lost](bugs/ml12-quota-reuses-uids.md)
+- [KN20. The Dovecot examples passed passwords in the clear, and took mail from anyone](bugs/kn20-dovecots-in-the-clear.md)
+- [PC2. After a return to a backup, Dovecot gave used UIDs to new mail](bugs/pc2-uids-are-given-again.md)
+- [RL8c. Sieve skipped a filter if `dovecot-lda` began before the mount existed](bugs/rl8c-lda-on-a-bare-mount-point.md)
+- [TL4d. Only the manual warned of mbox](bugs/tl4d-doctor-passes-mbox.md)
 - [RL7. At a quota, Dovecot renumbered messages and Sieve misfiled them](bugs/rl7-dovecot-at-a-quota.md)
 - [TL2. A file with `O_NOFOLLOW` lost its locks and its fence in an upgrade](bugs/tl2-nofollow-loses-locks.md)
 - [UL1. inotify missed writes to a file that was upgraded by its reserved name](bugs/ul1-upgrade-hides-writes.md)

@@ -7,10 +7,13 @@
 -- A home's path within that directory. It must agree with mail_home.
 local HOME = "%{user | md5 | hexlify | substr(0, 1)}/%{user}"
 
--- The servers talk to each other in the clear, so a client that came by IMAPS goes on by IMAP.
+-- The name in peer.pem. A server that cannot prove it gets no password and no mail.
+local PEER = "peer.emberfs.invalid"
+-- The service lmtp-peer, which has TLS from the start. The other protocols use STARTTLS.
+local LMTP_PORT = "2424"
 local PLAIN_PORTS = { ["993"] = "143", ["995"] = "110" }
 -- A load balancer may have come to a port of its own, which wants the PROXY protocol. These must not.
-local USUAL_PORTS = { imap = "143", pop3 = "110", lmtp = "24", sieve = "4190" }
+local USUAL_PORTS = { imap = "143", pop3 = "110", sieve = "4190" }
 
 local settings, client
 
@@ -20,7 +23,7 @@ function script_init(given)
 end
 
 function auth_passdb_get_cache_key()
-  return "%{user}\t%{real_local_port}"
+  return "%{original_user}\t%{real_local_port}"
 end
 
 local function primary(home)
@@ -60,6 +63,12 @@ function auth_passdb_lookup(request)
   local node = not was_passed_on and primary(request:var_expand(HOME))
   local host = node and node ~= settings.EMBERFS_NODE and address(node)
   if not host or is_down(host) then return dovecot.auth.PASSDB_RESULT_NEXT end
-  local fields = { proxy = "y", forward_emberfs = "1", host = host, port = port_for(request), noauthenticate = "y" }
+  local fields = { proxy = "y", forward_emberfs = "1", host = PEER, hostip = host, noauthenticate = "y" }
+  if request:var_expand("%{protocol}") == "lmtp" then
+    -- Without destuser the recipient would lose its domain, and Sieve would send no vacation reply.
+    fields.ssl, fields.port, fields.destuser = "yes", LMTP_PORT, request:var_expand("%{original_user}")
+  else
+    fields.starttls, fields.port = "yes", port_for(request)
+  end
   return dovecot.auth.PASSDB_RESULT_OK, fields
 end

@@ -6,10 +6,13 @@
 --   EMBERFS_HOSTS    each node's Dovecot, as 1=ADDRESS,2=ADDRESS,... All use the same ports. Or the
 --                    path of a file with such entries and # comments, which can be changed while Dovecot runs.
 
--- The servers talk to each other in the clear, so a client that came by IMAPS or POP3S goes on without TLS.
+-- The name in peer.pem. A server that cannot prove it gets no password and no mail.
+local PEER = "peer.emberfs.invalid"
+-- The service lmtp-peer, which has TLS from the start. The other protocols use STARTTLS.
+local LMTP_PORT = "2424"
 local PLAIN_PORTS = { ["993"] = "143", ["995"] = "110" }
 -- A load balancer may have come to a port of its own, which wants the PROXY protocol. These must not.
-local USUAL_PORTS = { imap = "143", pop3 = "110", lmtp = "24", sieve = "4190" }
+local USUAL_PORTS = { imap = "143", pop3 = "110", sieve = "4190" }
 
 local client
 -- The last answer for each directory of homes, and the homes that are volumes of their own.
@@ -68,6 +71,8 @@ function auth_passdb_lookup(request)
   local node = not was_passed_on and primary(request)
   local host = node and node ~= os.getenv("EMBERFS_NODE") and address(node)
   if not host or is_down(host) then return dovecot.auth.PASSDB_RESULT_NEXT, "" end
-  local fields = ("proxy=y forward_emberfs=1 host=%s port=%s"):format(host, port_for(request))
-  return dovecot.auth.PASSDB_RESULT_NEXT, fields
+  -- Without destuser the recipient would lose its domain, and Sieve would send no vacation reply.
+  local way = request.service == "lmtp" and ("ssl=yes port=%s destuser=%s"):format(LMTP_PORT, request:var_expand("%{orig_user}"))
+    or "starttls=yes port=" .. port_for(request)
+  return dovecot.auth.PASSDB_RESULT_NEXT, ("proxy=y forward_emberfs=1 host=%s hostip=%s %s"):format(PEER, host, way)
 end

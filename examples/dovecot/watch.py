@@ -2,6 +2,7 @@
 
 Dovecot runs this as a service: see routing.conf. The arguments are the ports on which the servers pass
 connections to each other, IMAP's first. EMBERFS_NODE and EMBERFS_HOSTS are as for route.lua.
+EMBERFS_READY is the URL of this node's /readyz.
 
 It keeps one IMAP connection to each server, without logging in, and sends a NOOP twice a second. A server that
 does not answer is listed in the file emberfs-down in Dovecot's base_dir, and its users are then served here.
@@ -10,20 +11,29 @@ A live kernel ignores new connections too while Dovecot's queue is full, so a si
 
 Silence is counted in rounds, and only while this server's own Dovecot answers. So neither a pause of this machine
 nor a wrong port makes the others look dead.
+
+If this server's own Dovecot hangs, this kills its workers, whose locks would keep their users from the other servers.
+If its node is cut off, this ends its IMAP sessions, which would hear of no new mail.
 """
 
 import contextlib
 import fcntl
+import http.client
 import itertools
 import os
 import re
 import resource
 import select
+import signal
 import socket
 import struct
 import subprocess
 import sys
 import termios
+import threading
+import time
+import urllib.error
+import urllib.request
 from pathlib import Path
 
 ROUND_MS = 500
@@ -39,6 +49,14 @@ ENDING_ROUNDS = 6
 # A Dovecot that was told to stop answers old connections for 30 s more, so they are renewed after this many rounds.
 # Dovecot logs each, so a large fleet renews only so many in a round, on average.
 RENEW_AFTER, RENEWALS_MAX = 20, 5
+
+# The sessions are ended once the node has said so many times in a row, a second apart, that it is not ready.
+CUT_OFF_AFTER = 5
+
+# The programs that can hold a lock on a mailbox.
+WORKERS = {"imap", "pop3", "lmtp", "managesieve", "indexer-worker", "doveadm-server"}
+# Where the kernel has a worker wait for its client.
+IDLE = {"ep_poll", "do_epoll_wait"}
 
 DOWN_FILE = Path("emberfs-down")
 # A service reports to Dovecot's master through this descriptor, which the master closes at a stop or a reload.
@@ -75,6 +93,7 @@ class Server:
         self.unanswered = self.unacknowledged = self.ignored = 0
         # Rounds with neither an acknowledgement nor the answer to a ping.
         self.lifeless = 0
+        self.has_answered = False
         self.ping: Ping | None = None
         self.link = self.connect()
 
@@ -129,6 +148,7 @@ class Server:
                 raise ConnectionResetError
             if re.search(rb"(?m)^(w OK|\* OK \[)", reply):
                 self.unanswered = self.ignored = 0
+                self.has_answered = True
 
 
 def log(text: str) -> None:
@@ -153,6 +173,33 @@ def end_connections(servers: list[Server], ports: list[int], ends: list[str]) ->
     subprocess.run(command, stdout=subprocess.DEVNULL, check=False)
 
 
+def kill_workers(programs: set[str], number: int) -> None:
+    """SIGTERM goes only to those that are between commands. `on-move` says why."""
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            pid, _, rest = stat.read_text(errors="replace").partition(" (")
+            name, _, fields = rest.rpartition(") ")
+            if name in programs and int(fields.split()[1]) == os.getppid():
+                if number == signal.SIGKILL or stat.with_name("wchan").read_text() in IDLE:
+                    os.kill(int(pid), number)
+
+
+def watch_node(url: str) -> None:
+    refusals = 0
+    while True:
+        time.sleep(1)
+        try:
+            urllib.request.urlopen(url, timeout=5).close()
+            refusals = 0
+        except urllib.error.HTTPError as error:
+            refusals = refusals + 1 if error.code == 503 else 0
+        except (OSError, http.client.HTTPException):
+            continue
+        if refusals == CUT_OFF_AFTER:
+            log("this server's node is not ready, so its IMAP sessions are ended")
+            kill_workers({"imap", "imap-hibernate"}, signal.SIGTERM)
+
+
 def publish(down: set[str]) -> None:
     draft = DOWN_FILE.with_suffix(".new")
     draft.write_text("".join(f"{address}\n" for address in sorted(down)))
@@ -175,6 +222,10 @@ def watch(ports: list[int], master: "select.poll") -> None:
         own.ask(counts_silence=True)
         if own.unanswered == HUNG_AFTER:
             log(f"{own.address} does not answer on port {own.port}, so no server is watched")
+        # The other servers end their connections with this one now. A wrong address has never answered.
+        if own.ignored == HUNG_AFTER and own.has_answered:
+            log("this server's Dovecot hangs, so its workers are killed")
+            kill_workers(WORKERS, signal.SIGKILL)
         others = [server for server in servers.values() if server is not own]
         for server in others:
             server.ask(counts_silence=own.unanswered == 0)
@@ -201,6 +252,8 @@ def main() -> None:
     os.write(MASTER, struct.pack("iII", os.getpid(), int(os.environ["GENERATION"]), 1))
     master = select.poll()
     master.register(MASTER, select.POLLERR)
+    if url := os.environ.get("EMBERFS_READY"):
+        threading.Thread(target=watch_node, args=[url], daemon=True).start()
     watch([int(port) for port in sys.argv[1:]], master)
 
 

@@ -18,7 +18,26 @@ const PROGRAM: &str = "/usr/sbin/dovecot";
 /// Where the examples expect to be.
 const HOME: &str = "/etc/dovecot";
 /// The ports that they expect to use.
-const WATCHED: &str = "watch.py 143 110 24 4190";
+const WATCHED: &str = "watch.py 143 110 2424 4190";
+const PEER_PORT: &str = "\"2424\"";
+/// What `examples/dovecot/site.conf` has for the connections between the servers.
+const PEERS: &str = "ssl = yes
+ssl_cert = <PEER.pem
+ssl_key = <PEER.key
+ssl_ca = <PEER.pem
+ssl_require_crl = no
+service lmtp-peer {
+  executable = lmtp
+  protocol = lmtp
+  client_limit = 1
+  user = nobody
+  extra_groups = $default_internal_group
+  inet_listener lmtp-peer {
+    port = PORT
+    ssl = yes
+  }
+}
+";
 
 macro_rules! examples {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../../../examples/dovecot/", $name)))),*] };
@@ -70,6 +89,34 @@ impl Display for Way {
     }
 }
 
+/// What a site's Dovecots share to pass connections to each other.
+pub(crate) struct Peers {
+    /// The path of their certificate and of its key, without the extension.
+    name: String,
+    /// For the mail that they pass on.
+    port: Port,
+}
+
+impl Peers {
+    /// Makes the certificate in `dir`.
+    pub fn new(dir: &Path) -> Result<Self> {
+        let mut openssl = Command::new("openssl");
+        openssl.args("req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes".split(' '));
+        openssl.args("-subj /CN=peer.emberfs.invalid -keyout peer.key -out peer.pem".split(' '));
+        let output = openssl.current_dir(dir).output().context("cannot run openssl")?;
+        ensure!(output.status.success(), "openssl: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(Self { name: dir.join("peer").display().to_string(), port: Port::reserve()? })
+    }
+
+    pub fn port(&self) -> u16 {
+        self.port.address().port()
+    }
+
+    pub fn settings(&self) -> String {
+        PEERS.replace("PORT", &self.port().to_string()).replace("PEER", &self.name)
+    }
+}
+
 /// What is particular to one Dovecot.
 pub(crate) struct Settings {
     /// For its configuration, sockets and log.
@@ -82,6 +129,8 @@ pub(crate) struct Settings {
     pub lmtp: SocketAddr,
     /// The variables that `route.lua` wants, if users are routed.
     pub routing: Option<String>,
+    /// Where the other servers take the mail that it passes on.
+    pub peer_port: u16,
     /// As by default, LMTP stays root and takes the user's id for each delivery. That is the harder
     /// case for the library (R16), and the slower.
     pub switches_user: bool,
@@ -121,19 +170,20 @@ impl Dovecot {
             imap,
             lmtp,
             routing,
+            peer_port: lmtp.port(),
             switches_user: false,
             overrides: if has_one_commit { "!include one-commit.conf" } else { "" }.into(),
         })
     }
 
     pub(crate) fn start(settings: &Settings) -> Result<Self> {
-        let Settings { dir, imap, lmtp, .. } = settings;
+        let Settings { dir, imap, lmtp, peer_port, .. } = settings;
         ensure!(Path::new(PROGRAM).exists(), "Dovecot is not installed; `make demo` installs it");
         fs::create_dir_all(dir)?;
-        let ports = format!("watch.py {} {}", imap.port(), lmtp.port());
+        let ports = format!("watch.py {} {peer_port}", imap.port());
         for (name, text) in EXAMPLES {
             let text = text.replace(HOME, &dir.to_string_lossy()).replace(WATCHED, &ports);
-            fs::write(dir.join(name), text)?;
+            fs::write(dir.join(name), text.replace(PEER_PORT, &format!("\"{peer_port}\"")))?;
         }
         fs::write(dir.join("site.conf"), site(settings) + &accounts(settings.switches_user)?)?;
         let mut command = Command::new("env");

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Result, ensure};
 use emberfs_harness::{Cluster, Port};
 
-use crate::dovecot::Settings;
+use crate::dovecot::{Peers, Settings};
 use crate::server::make_homes;
 use crate::{Cyrus, Dovecot, Format, Postfix, Way};
 
@@ -18,6 +18,8 @@ pub struct Site {
     dovecots: Vec<Dovecot>,
     /// IMAP's and LMTP's, the same on each node's address.
     ports: [Port; 2],
+    /// Set if users are routed.
+    peers: Option<Peers>,
     /// Counts the servers that have been started, to give each a directory.
     started: AtomicU32,
     /// Further lines for the configuration of the Dovecots that are started.
@@ -30,8 +32,9 @@ impl Site {
     /// Makes the volume. No Dovecot runs yet.
     pub fn on(cluster: Cluster) -> Result<Self> {
         let ports = [Port::reserve()?, Port::reserve()?];
+        let started = AtomicU32::new(0);
         let site =
-            Self { dovecots: Vec::new(), ports, started: AtomicU32::new(0), settings: "", cluster };
+            Self { dovecots: Vec::new(), ports, peers: None, started, settings: "", cluster };
         make_homes(&site.homes(1))?;
         site.cluster.emberfs(&[&"volume", &"create", &site.homes(1)])?;
         site.cluster.wait_until_healthy()?;
@@ -56,6 +59,8 @@ impl Site {
         };
         let hosts = self.cluster.nodes().map(|node| format!("{node}=127.0.1.{node}"));
         let hosts = hosts.collect::<Vec<_>>().join(",");
+        self.peers = routed.then(|| Peers::new(self.cluster.dir())).transpose()?;
+        let for_peers = self.peers.as_ref().map(Peers::settings).unwrap_or_default();
         for (node, way) in self.cluster.nodes().zip(ways) {
             let url = format!("http://{}/locate/mail/", self.cluster.http(node)?);
             let routing = format!("EMBERFS_LOCATE={url} EMBERFS_NODE={node} EMBERFS_HOSTS={hosts}");
@@ -67,10 +72,14 @@ impl Site {
                 imap: address(node, &self.ports[0]),
                 lmtp: address(node, &self.ports[1]),
                 routing: routed.then_some(routing),
+                peer_port: self.peers.as_ref().map_or(0, Peers::port),
                 switches_user: !routed,
                 // Until one worker has ended well, the master takes deaths for a broken set-up and
                 // backs off for up to a minute. On a real site one has; here the first visit ends one.
-                overrides: format!("service lmtp {{\n  service_count = 1\n}}\n{}", self.settings),
+                overrides: format!(
+                    "service lmtp {{\n  service_count = 1\n}}\n{for_peers}{}",
+                    self.settings
+                ),
             })?);
         }
         Ok(())

@@ -59,7 +59,8 @@ def servers_of(service):
 
 def case():
     listeners = "".join(LISTENER.format(service, port + 10000) for service, (port, *_) in SERVICES.items())
-    site3.Site(["ada"], extra=BALANCED + listeners)
+    for machine in site3.Site(["ada"], extra=BALANCED + listeners):
+        rig.must(f"echo 192.0.2.7 >>{machine.dir}/etc/lmtp-senders")
     rig.background(socketserver.ThreadingTCPServer(("10.0.0.254", 7480), Locate).serve_forever)
     site3.wait_until_all_answer()
     served = {service: servers_of(service) for service in SERVICES}

@@ -3,7 +3,8 @@
 
 The store is a tmpfs, and stopped_node.c fails its calls until that moment. By default and with VARIANT `unmounted` it
 gives the `EACCES` of a bare mount point. With `late` it gives what a real node's mount point gives after a stop.
-In both variants the errors begin only after the recipient has been accepted.
+In that variant the errors begin only after the recipient has been accepted. In `unmounted` the example's `lda` delivers,
+which looks at no inbox first. Its control has a real node.
 Right: the message is put off, or is filed as the script says. In the control the node stays up.
 """
 
@@ -31,17 +32,23 @@ def error_of_stopped_node() -> str:
     return str(user.ask(f"os.stat('{cluster.mount(1)}/mail')"))
 
 
+def by_lda(machine):
+    machine.must(f"chown vmail /run/dovecot/stats-writer {rig.WORK}/dovecot1.log")
+    status, _ = machine.run("setpriv --reuid vmail --regid vmail --clear-groups /etc/dovecot/lda -d ada <<<'Subject: during'")
+    return {0: 250, 75: 451}.get(status, 550)
+
+
 def case():
     error = error_of_stopped_node() if rig.VARIANT == "late" else "EACCES"
     new_workers = "service lmtp {\n  service_count = 1\n}"  # One that is already running lacks stopped_node.so.
     volumes = [f"{site3.MOUNT}/mail"]
-    machine = site3.Site(["ada"], routing=False, local=True, library=(), volumes=volumes, extra=new_workers)[1]
+    is_local = not (rig.CONTROL and rig.VARIANT == "unmounted")
+    machine = site3.Site(["ada"], routing=False, local=is_local, library=(), volumes=volumes, extra=new_workers)[1]
     rig.must(f"cc -w -DERROR={error} -shared -fPIC -o stopped_node.so {Path(__file__).resolve().parent}/stopped_node.c")
     # The servers clear their workers' environment. This /etc is the site's own overlay.
     rig.must(f"mountpoint /etc && echo {rig.WORK}/stopped_node.so >/etc/ld.so.preload")
-    (home := Path(site3.home("ada").replace(site3.MOUNT, "local"))).mkdir(parents=True)
-    (home / ".dovecot.sieve").write_text('require ["fileinto", "mailbox"]; fileinto :create "Lists";')
-    rig.must("chown -R vmail: local/mail")
+    home, script = site3.home("ada"), 'require ["fileinto", "mailbox"]; fileinto :create "Lists";'
+    machine.must(f"mkdir -p {home} && echo '{script}' >{home}/.dovecot.sieve && chown -R vmail: {volumes[0]}")
     rig.need(site3.deliver(1, ["ada"], "before")[0].startswith("250"), "a delivery failed without a fault")
 
     def stop_node_if(is_due):
@@ -50,12 +57,15 @@ def case():
 
     link = smtplib.LMTP("10.0.0.1", 24, "test")
     link.ehlo(), link.mail("test@example.org")
-    stop_node_if(not rig.VARIANT)
-    code = link.rcpt("ada")[0]
-    stop_node_if(rig.VARIANT)
-    code = link.data(site3.letter("during"))[0] if code == 250 else code
-    filed = len(list(home.glob("Maildir/.Lists/new/*"))) == 2
+    stop_node_if(rig.VARIANT != "late")
+    if rig.VARIANT == "unmounted":
+        code = by_lda(machine)
+    else:
+        code = link.rcpt("ada")[0]
+        stop_node_if(rig.VARIANT)
+        code = link.data(site3.letter("during"))[0] if code == 250 else code
+    filed = machine.must(f"find {home} -path '*/.Lists/new/*' | wc -l") == "2"
     return code // 100 == 4 or filed, f"after {error} the delivery gave {code}, and the filter has run: {filed}"
 
 
-rig.main(case, "cc dovecot nsenter")
+rig.main(case, "cc dovecot etcd nsenter")

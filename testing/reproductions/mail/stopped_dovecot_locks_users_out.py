@@ -6,7 +6,6 @@ Once that Dovecot is back, it gets the user again.
 Control: it keeps running.
 """
 
-import os
 import select
 import signal
 import socket
@@ -52,7 +51,7 @@ def case():
         return False, "the client in IDLE is still connected"
     before = stored_by_primary()
     if number == signal.SIGSTOP:
-        [os.kill(pid, signal.SIGCONT) for pid in pids]
+        site[1].signal(program, signal.SIGCONT)
     elif pids:
         site[1].start_dovecot()
     is_back = rig.eventually(lambda: is_served() and stored_by_primary() > before + 1, 30)

@@ -153,6 +153,11 @@ commands=$(guide deploy.md '## Start Dovecot')
 eval "$(head -n 1 <<<"$commands")"
 [ -z "${DOVECOT_24:-}" ] || eval "$(guide mail.md '### Dovecot 2.4')"
 eval "$(tail -n +2 <<<"$commands")"
+# This machine is the mail server, and its mail is put off until it is listed.
+deliver mail1 user1 hello || true
+grep -q '^451' $work/reply
+echo 10.0.0.100 >>dovecot/lmtp-senders
+for n in 1 2 3; do scp -p dovecot/lmtp-senders root@mail$n:/etc/dovecot/; done
 check_routing 1 3
 # Routing must not let anybody past the check of passwords.
 for n in 1 2 3; do
@@ -181,6 +186,13 @@ before=$(masters)
 eval "$(guide deploy.md '## Add a server')"
 [ "$(masters)" = "$before" ]
 check_routing 2 4
+
+# Every user's UIDs must skip, whichever server leads their volume.
+eval "$(guide mail.md '### After a return to a backup')" | grep -c '^Start the mail software'
+check_routing 3 4
+for user in $users; do
+    imap imaps://mail3/INBOX "$user" 'UID SEARCH ALL' | grep -qP 'SEARCH 1 2 1\d{6}$'
+done
 
 # Arguments and exit codes must survive the remote shell, and a drained node must not be chosen.
 emberfs --remote=cluster volume create "/mnt/emberfs/it's \$HOME; *"
@@ -224,6 +236,7 @@ service lmtp {
 }
 END
     scp -p users old:/etc/dovecot/
+    for n in 1 2 3 4; do ssh mail$n 'echo 10.0.0.9 >>/etc/dovecot/lmtp-senders'; done
     ssh old systemctl restart dovecot
     ssh old "set -e; $(guide migration.md '## Prepare the old server')"
     eventually grep -q SIGHUP $work/old-dovecot.log
