@@ -316,6 +316,10 @@ impl Status {
                  them would lose, run: emberfs accept-loss PATH",
                 list(loss.nodes.iter().copied())
             ),
+            WaitingFor::Records => {
+                "The copies are sending each other the records that they lack. Leave them running."
+                    .into()
+            }
             WaitingFor::Promise(_) => {
                 "Waiting a few seconds for the old primary's lease to expire.".into()
             }

@@ -110,6 +110,11 @@ impl VolumeCopy {
 
     /// The loss that the operator would have to accept, if nothing else keeps the volume waiting.
     pub fn loss(&self, cx: &Cx<'_>) -> Option<Loss> {
+        self.present_loss(cx).filter(|_| cx.now >= self.takeover.mending_until)
+    }
+
+    /// What would be lost if the logs stayed as they are.
+    pub fn present_loss(&self, cx: &Cx<'_>) -> Option<Loss> {
         let has_owner = self.members.current().thin.iter().any(|seat| cx.is_live(seat.owner));
         if self.takeover.pre_voters().next().is_none() && !has_owner {
             return None;
@@ -159,6 +164,9 @@ impl VolumeCopy {
         }
         for record in self.log.continuation(self.log.last(), &self.integrity, u64::MAX) {
             self.log.refill(record, &self.integrity, cx.now);
+        }
+        if self.log.last() != after {
+            self.takeover.note_mending(cx.now);
         }
     }
 }

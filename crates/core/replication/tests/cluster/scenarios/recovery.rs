@@ -699,3 +699,26 @@ fn expect_former_primary_to_free_its_journal(after_crash: fn(&mut World)) {
     world.run(ms(60_000));
     assert!(fill(&mut world) <= 0.0, "its records stay in the journal");
 }
+
+/// `A` has lost its shared area and `B` its disk, but the journal of `A` has all that `C` lacks.
+#[test]
+fn no_loss_is_offered_while_a_log_is_being_completed() {
+    let setup = crate::world::Setup { record_bytes: 8000, log_bytes: 64 << 20, ..<_>::default() };
+    let mut world = super::running_with(setup);
+    world.run(ms(20_000));
+    let job_time = std::mem::replace(&mut world.node(A).job_time, ms(60_000));
+    world.run(ms(100));
+    world.crash(C);
+    world.run(ms(2000));
+    let empty = world.empty_disk();
+    world.replace_store(A, empty.store.clone());
+    world.replace_disk(B, empty);
+    world.node(A).job_time = job_time;
+    world.distances.insert(C, ms(50));
+    world.each(World::start);
+    let is_served = |world: &mut World| {
+        assert!([A, B, C].into_iter().all(|node| !world.accept_loss(node, V)));
+        world.primary(V).is_some()
+    };
+    world.run_until(ms(30_000), is_served).unwrap();
+}
