@@ -22,8 +22,10 @@ use crate::{Error, dirs};
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// A file in the runtime directory, which keeps the server's id the same through a restart of the daemon.
 const SERVER_ID: &str = "server-id";
-/// The installation's id, which a clone of the disks shares, and those that a PC's or a board's firmware gives.
-const MACHINE_IDS: [&str; 3] = [
+/// The id of this boot, which alone tells apart two clones whose firmware gives the same UUID or none. In case that
+/// is hidden, also the installation's id, and those that a PC's or a board's firmware gives.
+const MACHINE_IDS: [&str; 4] = [
+    "proc/sys/kernel/random/boot_id",
     "etc/machine-id",
     "sys/class/dmi/id/product_uuid",
     "sys/firmware/devicetree/base/serial-number",
@@ -50,8 +52,8 @@ pub fn expect_none(config: &Config, tls: Option<Tls>) -> Result<(), Error> {
     found.recv_timeout(TIMEOUT).map_or(Ok(()), |address| Err(Error::Replaced(address)))
 }
 
-/// An id that a reboot keeps, and that neither a copy of the node's files nor a clone of its disks takes along. Another id costs
-/// only a write to the map.
+/// An id that lasts until a reboot, and that neither a copy of the node's files nor a clone of its disks takes along.
+/// Another id costs a write to the map.
 pub fn server_id(config: &Config) -> Result<ServerId, Error> {
     let path = config.runtime_dir().join(SERVER_ID);
     if let Some(kept) = fs::read_to_string(&path).ok().and_then(|it| it.parse().ok()) {
@@ -97,11 +99,13 @@ pub fn revokes(mut tls: Option<Tls>) -> impl FnMut(&[u8]) -> bool {
 #[test]
 fn a_clone_of_a_servers_disks_on_another_machine_is_another_server() {
     let root = tempfile::tempdir().unwrap();
-    let firmware = root.path().join("sys/class/dmi/id");
-    fs::create_dir_all(&firmware).unwrap();
-    let [first, clone, rebooted] = ["first", "second", "first"].map(|uuid| {
-        fs::write(firmware.join("product_uuid"), uuid).unwrap();
-        derive_id(root.path(), root.path()).unwrap()
-    });
-    assert!(first != clone && first == rebooted);
+    for file in ["sys/class/dmi/id/product_uuid", "proc/sys/kernel/random/boot_id"] {
+        let file = root.path().join(file);
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        let [first, clone, restarted] = ["first", "second", "first"].map(|id| {
+            fs::write(&file, id).unwrap();
+            derive_id(root.path(), root.path()).unwrap()
+        });
+        assert!(first != clone && first == restarted, "{}", file.display());
+    }
 }

@@ -2,9 +2,13 @@
 """Version 4. Server 2 is cut off, and a new one gets its files and address, as in case TC1d. The map names the new one.
 The old server's link to node 1 returns, but not that to etcd. Node 3 rewrites and syncs a file, and both servers read it.
 
+inherited: the old server is cut off from etcd alone, and keeps a session that the primary has inherited in a takeover.
+           It is cut off from the rest just as the new one begins to read. Control: there has been no takeover.
+
 Right: no read that begins after an fsync gives older bytes (promise 3). Control: the old server stays cut off.
 """
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -12,7 +16,7 @@ import time
 
 import rig
 from fleet import Fleet
-from rig import CONTROL, WORK, must, until
+from rig import CONTROL, VARIANT, WORK, must, until
 
 USER = """if True:
     import mmap, os, struct, sys, time
@@ -36,11 +40,7 @@ USER = """if True:
     print(stale, done, errors)"""
 
 
-def case():
-    f = Fleet(3)
-    f.volume("v")
-    rig.save("m1/v/file", bytes(8)), rig.save("./synced", bytes(8))
-    f.deafen(2, 1, 3, 100), f.mute(2, 1, 3, 100)
+def replace(f):
     f.must(2, "ip addr flush dev eth0 && ip addr add 10.9.0.22/24 dev eth0")
     f.net[4] = pid = rig.spawn("unshare -n sleep 1000", "net").pid
     until("a namespace", lambda: os.readlink(f"/proc/{pid}/ns/net") != os.readlink("/proc/self/ns/net"))
@@ -51,7 +51,47 @@ def case():
     for name in "pid", "m", "data":
         text = text.replace(f"{WORK}/{name}2", f"{WORK}/{name}4")
     f.config(4).write_text(text)
-    f.start(4), time.sleep(5)
+    f.start(4)
+
+
+def replace_beside_a_session(f):
+    reads = []
+
+    def read():
+        while True:
+            with contextlib.suppress(OSError):
+                reads.append((time.monotonic(), rig.contents("m2/v/file")))
+            time.sleep(0.01)
+
+    def has_read_since(since):
+        return lambda: any(began > since and found for began, found in reads[-9:])
+
+    def await_read():
+        until("a read on the old server", has_read_since(time.monotonic()))
+
+    rig.background(read), await_read()
+    if not CONTROL:
+        old = f.daemon(1)
+        f.reload(1), until("a new daemon", lambda: f.daemon(1) not in ([], old) and f.is_well())
+    await_read(), f.deafen(2, 100), f.mute(2, 100), replace(f)
+    until("the replacement", lambda: f.is_mounted(4))
+    rig.eventually(has_read_since(time.monotonic()), 1), f.deafen(2, 1, 3), f.mute(2, 1, 3)
+    until("a read on the new server", lambda: rig.run("cat m4/v/file")[0] == 0)
+    until("a write", lambda: rig.run("printf rewritten | dd of=m3/v/file conv=notrunc,fsync")[0] == 0)
+    synced = time.monotonic()
+    time.sleep(4)
+    stale = sum(began > synced and found == bytes(8) for began, found in reads)
+    return not stale, f"the old server gave {stale} stale reads"
+
+
+def case():
+    f = Fleet(3)
+    f.volume("v")
+    rig.save("m1/v/file", bytes(8)), rig.save("./synced", bytes(8))
+    if VARIANT == "inherited":
+        return replace_beside_a_session(f)
+    f.deafen(2, 1, 3, 100), f.mute(2, 1, 3, 100)
+    replace(f), time.sleep(5)
     until("the replacement", lambda: f.is_mounted(4) and f.is_well())
     if not CONTROL:
         f.heal(2), f.deafen(2, 100), f.mute(2, 100)

@@ -12,7 +12,7 @@ use std::time::Duration;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Answer, Change, Edit, Epoch, Index, Instant, Journal, LATE, MetaKey, NodeId, Op, Reply,
-    SessionId, SharedArea,
+    ServerId, SessionId, SharedArea, Version,
 };
 
 use super::losses::Exposure;
@@ -40,6 +40,10 @@ const IN_PROGRESS_MAX: usize = 4 * SLOTS as usize;
 pub(super) struct Session {
     pub id: SessionId,
     attempt: Option<Attempt>,
+    /// The server that has opened it. If the stream does not say, the one that the map named at the takeover.
+    pub server: Option<ServerId>,
+    /// Whether the stream has [`SessionEntry::Server`].
+    is_server_recorded: bool,
     /// The [id](Past::table_id) of the recovery table in which its node tracks it.
     table_id: Option<u64>,
     expires: Instant,
@@ -85,6 +89,8 @@ impl Session {
         Self {
             id,
             attempt,
+            server: None,
+            is_server_recorded: false,
             table_id: None,
             expires,
             heard: None,
@@ -116,6 +122,7 @@ impl Session {
             SessionEntry::Term(epoch, left) => self.recorded_term = Some((epoch, left)),
             SessionEntry::Missed(missed) => self.exposure.restore_missed(missed),
             SessionEntry::Listed(files) => self.exposure.restore_listed(files),
+            SessionEntry::Server(it) => (self.server, self.is_server_recorded) = (Some(it), true),
         }
     }
 
@@ -126,6 +133,7 @@ impl Session {
             .chain([SessionKey::Leased, SessionKey::CallbackHolder])
             .chain(self.is_recorded_closed.then_some(SessionKey::Closed))
             .chain(self.table_id.map(|_| SessionKey::Table))
+            .chain(self.is_server_recorded.then_some(SessionKey::Server))
             .chain(self.recorded_term.map(|_| SessionKey::Term))
             .chain([SessionKey::Missed, SessionKey::Listed])
     }
@@ -186,11 +194,12 @@ impl Primary {
         request: &Request,
         env: &Env<'_, J, S>,
     ) -> bool {
-        let opener = self.sessions.get(&node).and_then(|session| session.attempt);
-        let is_displaced = opener.is_some_and(|it| env.replicator.is_displaced(node, it.0));
+        let opener = self.sessions.get(&node).and_then(|session| session.server);
+        let is_displaced = opener
+            .is_some_and(|it| env.replicator.named_server(node).is_some_and(|named| named != it));
         match *request {
             Request::Open { attempt: (sender, _), .. } => {
-                let names_none = sender.server() == emberfs_types::ServerId::default();
+                let names_none = sender.server() == ServerId::default();
                 is_displaced || !(names_none || env.replicator.is_named(node, sender))
             }
             Request::In(..) => is_displaced,
@@ -433,6 +442,11 @@ impl Primary {
                 if is_recorded_closed {
                     edit.changes.push(SessionEntry::Closed(true).put(node));
                 }
+                let server = Some(attempt.0.server()).filter(|&it| it != ServerId::default());
+                let may_record = env.shared.version >= Version::V6
+                    && env.replicator.named_server(node).is_some();
+                let recorded = server.filter(|_| may_record);
+                edit.changes.extend(recorded.map(|it| SessionEntry::Server(it).put(node)));
                 let exposure = Exposure::having_missed(missed);
                 self.append(edit, None, env);
                 let session = Session::new(
@@ -443,6 +457,8 @@ impl Primary {
                 self.sessions.insert(
                     node,
                     Session {
+                        server,
+                        is_server_recorded: recorded.is_some(),
                         table_id: Some(table_id),
                         keeps_orphans,
                         is_recorded_closed,

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Answer, Change, Epoch, InodeId, MetaKey, NodeId, Undecodable, read_meta};
+use emberfs_types::{
+    Answer, Change, Epoch, InodeId, MetaKey, NodeId, ServerId, Undecodable, read_meta,
+};
 
 use crate::losses::LossNumber;
 use crate::message::{RequestId, SLOTS};
@@ -17,6 +19,7 @@ const TABLE_SLOT: u16 = SLOTS + 3;
 const TERM_SLOT: u16 = SLOTS + 4;
 const MISSED_SLOT: u16 = SLOTS + 5;
 const LISTED_SLOT: u16 = SLOTS + 6;
+const SERVER_SLOT: u16 = SLOTS + 7;
 
 /// The last call made through a slot.
 pub(super) struct CachedReply {
@@ -41,6 +44,8 @@ pub(super) enum SessionEntry {
     Missed(Option<LossNumber>),
     /// The shared files on which it may have a write lease. Since version 3.
     Listed(Vec<InodeId>),
+    /// The server that has opened it, if the map named that. Since version 6.
+    Server(ServerId),
 }
 
 /// Names a [`SessionEntry`].
@@ -54,6 +59,7 @@ pub(super) enum SessionKey {
     Term,
     Missed,
     Listed,
+    Server,
 }
 
 impl SessionKey {
@@ -67,6 +73,7 @@ impl SessionKey {
             Self::Term => TERM_SLOT,
             Self::Missed => MISSED_SLOT,
             Self::Listed => LISTED_SLOT,
+            Self::Server => SERVER_SLOT,
         };
         MetaKey::CachedReply(node, slot)
     }
@@ -89,6 +96,7 @@ impl SessionEntry {
             TERM_SLOT => read_meta(bytes).map(|(epoch, left)| Self::Term(epoch, left))?,
             MISSED_SLOT => Self::Missed(read_meta(bytes)?),
             LISTED_SLOT => Self::Listed(read_meta(bytes)?),
+            SERVER_SLOT => Self::Server(read_meta(bytes)?),
             slot => {
                 let (request_id, answer) = read_meta(bytes)?;
                 Self::Reply(slot, CachedReply { request_id, answer })
@@ -110,6 +118,7 @@ impl SessionEntry {
             Self::Term(epoch, left) => Change::put_meta(SessionKey::Term.of(node), &(epoch, left)),
             Self::Missed(missed) => Change::put_meta(SessionKey::Missed.of(node), missed),
             Self::Listed(files) => Change::put_meta(SessionKey::Listed.of(node), files),
+            Self::Server(server) => Change::put_meta(SessionKey::Server.of(node), server),
         }
     }
 }
@@ -156,6 +165,10 @@ fn golden() {
     emberfs_golden::Golden::new("session-table")
         .text("slot", &TABLE_SLOT.to_string())
         .postcard::<(u64, Epoch)>("table")
+        .check();
+    emberfs_golden::Golden::new("session-server")
+        .text("slot", &SERVER_SLOT.to_string())
+        .postcard::<ServerId>("server")
         .check();
     emberfs_golden::Golden::new("session-term")
         .text("slot", &TERM_SLOT.to_string())

@@ -108,9 +108,7 @@ impl<J: Journal> Replicator<J> {
 
     /// Names the server that the map has for a node. No other counts as that node from now on (R13).
     pub fn set_server(&mut self, node: NodeId, server: ServerId) {
-        if let Some(former) = self.cx.servers.insert(node, server).filter(|&it| it != server) {
-            self.cx.former_servers.insert(node, former);
-        }
+        self.cx.servers.insert(node, server);
         let met = self.cx.links.get(&node).and_then(|link| link.incarnation);
         if met.is_some_and(|it| it.server() != server) {
             self.reset_link(node, None);
@@ -122,9 +120,9 @@ impl<J: Journal> Replicator<J> {
         self.cx.servers.get(&node).is_none_or(|&it| it == incarnation.server())
     }
 
-    /// Whether it has named that server, and now names another. An earlier release's incarnation is neither.
-    pub fn is_displaced(&self, node: NodeId, incarnation: Incarnation) -> bool {
-        self.cx.former_servers.get(&node) == Some(&incarnation.server())
+    /// The server that the map names, if any.
+    pub fn named_server(&self, node: NodeId) -> Option<ServerId> {
+        self.cx.servers.get(&node).copied()
     }
 
     /// The term that suits this node's peers, if the cluster's is `term`. It is never longer.
