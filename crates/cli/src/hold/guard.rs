@@ -15,6 +15,8 @@ use crate::survey::Survey;
 use crate::undelete;
 
 const UNKNOWN: &str = "cannot tell whether it is held";
+/// A busy node may be late for one survey.
+const SURVEYS_MAX: u32 = 8;
 
 /// Shows that the check has passed.
 pub struct NotHeld(());
@@ -91,7 +93,12 @@ impl<'a> Doomed<'a> {
         }
         let mut members = cluster.members()?;
         members.retain(|it| nodes.contains(&it.node));
-        let survey = Survey::take(&cluster.config, &members)?;
+        let mut survey = Survey::take(&cluster.config, &members)?;
+        for _ in 1..SURVEYS_MAX {
+            if has_backups && survey.silent().count() > survey.refused().count() {
+                survey = Survey::take(&cluster.config, &members)?;
+            }
+        }
         if let Some((node, _)) = survey.answers().find(|it| it.1.has_repository == Some(true)) {
             bail!(
                 "this node has no [backup]. Give the command on one that has, such as node {node}"
