@@ -34,12 +34,13 @@ The inspector repeats a look until it knows. A mark that fails makes every proce
 
 - We meant to leave one shape open: a holder that is a subreaper, is told of its loss, and then adopts an orphan of an earlier script. It has the same parent and mark as a later child, which is free. A mark now has a generation, which the error advances.
 - A head that a family had dropped counted as a stray itself. But it can be older than the lock, so its child must stand for it.
+- A flag does not show whether it was given or inherited. On a node without `CAP_SYS_RESOURCE`, a reload made strays of Dovecot's workers, and a script's lost lock killed two (case FA8). From version 6 the recovery table has each such holder's parent.
 - In the simulator, a failed mark gave the workers errors, because it dated each of them by its first inspection. They are now older than the programs' locks.
 
 ## What it costs
 
 - An orphan gets one needless error if a stranger's lock that was held at its birth is lost, and waits while that lock is in doubt.
-- Without `CAP_SYS_RESOURCE` the same goes for all later descendants of another user's holder, and after a restart of the daemon for that holder too.
+- Without `CAP_SYS_RESOURCE` the same goes for all later descendants of another user's holder, and at version 5 for that holder too, after a restart of the daemon.
 - A new process costs one more small file in `/proc`, and its first lock two. We have not measured that.
 
 ## What is left

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use emberfs_engine::{Host, ProcessProbe};
 use emberfs_host::{ProcStatus, ancestry};
-use emberfs_types::descent::{Observed, Occasion, Parentage, Unknown};
+use emberfs_types::descent::{Flag, Observed, Occasion, Parentage, Unknown};
 use emberfs_types::{Instant, ProcessId};
 
 #[derive(Default)]
@@ -28,11 +28,10 @@ impl Host for Kernel {
         parentage(process)
     }
 
-    fn mark(&self, process: ProcessId, occasion: Occasion) -> Result<(), Unknown> {
-        if let Err(error) = ancestry::mark(process, occasion)?
-            && let count = self.failed_marks.fetch_add(1, Relaxed) + 1
-            && count.is_power_of_two()
-        {
+    fn mark(&self, process: ProcessId, occasion: Occasion) -> Result<Flag, Unknown> {
+        let Err(error) = ancestry::mark(process, occasion)? else { return Ok(Flag::Marked) };
+        let count = self.failed_marks.fetch_add(1, Relaxed) + 1;
+        if count.is_power_of_two() {
             tracing::warn!(
                 pid = process.pid,
                 count,
@@ -40,7 +39,7 @@ impl Host for Kernel {
                  Give the node CAP_SYS_RESOURCE and CAP_DAC_OVERRIDE, and leave RLIMIT_LOCKS unlimited"
             );
         }
-        Ok(())
+        Ok(Flag::Unmarked)
     }
 
     /// If that cannot be read, no process counts as newer.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use emberfs_engine::{Close, Host, HostEvent, Inspection, Search, SharedLock, Sighting, Unrelated};
-use emberfs_types::descent::{Descent, Observed, Occasion, Parentage, Relative, Unknown};
+use emberfs_types::descent::{Descent, Flag, Observed, Occasion, Parentage, Relative, Unknown};
 use emberfs_types::{Answer, Call, CallId, Instant, NodeId, ProcessId, ShardId};
 use rand::Rng;
 
@@ -81,7 +81,7 @@ impl Host for SharedTable {
         table.look().map(|()| parentage(table, process))
     }
 
-    fn mark(&self, process: ProcessId, occasion: Occasion) -> Result<(), Unknown> {
+    fn mark(&self, process: ProcessId, occasion: Occasion) -> Result<Flag, Unknown> {
         self.lock().mark(process, occasion)
     }
 

@@ -156,14 +156,14 @@ impl ProcessTable {
     }
 
     /// As `emberfs_host::ancestry::mark`.
-    pub fn mark(&mut self, process: ProcessId, occasion: Occasion) -> Result<(), Unknown> {
+    pub fn mark(&mut self, process: ProcessId, occasion: Occasion) -> Result<Flag, Unknown> {
         self.look().inspect_err(|Unknown| self.has_failed_to_mark = true)?;
         match self.tasks.get_mut(&process) {
             Some(task) if task.uid != 0 && self.marks_only_root => task.marks.flag = Flag::Unmarked,
             Some(task) => task.marks = task.marks.of_head(process, occasion),
             None => {}
         }
-        Ok(())
+        Ok(self.tasks.get(&process).map_or(Flag::Marked, |it| it.marks.flag))
     }
 
     pub fn children(&self, parent: ProcessId) -> impl Iterator<Item = ProcessId> {

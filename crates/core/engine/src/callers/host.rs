@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use emberfs_types::descent::{Observed, Occasion, Parentage, Unknown};
+use emberfs_types::descent::{Flag, Observed, Occasion, Parentage, Unknown};
 use emberfs_types::{FileId, Handle, Instant, LockOwner, ProcessId, VolumeId};
 
 use super::{Inspection, Search, Sighting};
@@ -15,7 +15,8 @@ pub trait Host: Send + Sync {
     fn parentage(&self, process: ProcessId) -> Observed<Parentage>;
 
     /// Gives a process [a head's marks](emberfs_types::descent::Marks::of_head), so that its later orphans are known for such.
-    fn mark(&self, process: ProcessId, occasion: Occasion) -> Result<(), Unknown>;
+    /// Returns the flag that it now has.
+    fn mark(&self, process: ProcessId, occasion: Occasion) -> Result<Flag, Unknown>;
 
     /// The [rank](Sighting::rank) of the machine's newest process.
     fn newest_rank(&self) -> Option<u64> {
@@ -92,8 +93,8 @@ impl Host for Unrelated {
         Ok(Some(Parentage::default()))
     }
 
-    fn mark(&self, _: ProcessId, _: Occasion) -> Result<(), Unknown> {
-        Ok(())
+    fn mark(&self, _: ProcessId, _: Occasion) -> Result<Flag, Unknown> {
+        Ok(Flag::Marked)
     }
 
     fn start(&self, process: ProcessId) -> Option<Instant> {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use emberfs_types::descent::{Descent, Observed, Occasion, Parentage, Unknown};
+use emberfs_types::descent::{Descent, Flag, Observed, Occasion, Parentage, Unknown};
 use emberfs_types::{Instant, ProcessId, VolumeId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -18,7 +18,6 @@ use super::{Callers, Host, Serial};
 pub(super) const ANCESTORS_MAX: usize = 64;
 
 #[derive(Default)]
-#[expect(clippy::struct_excessive_bools, reason = "they are independent")]
 pub(super) struct Process {
     /// As [`Host::parentage`] gave it.
     pub parent: Option<ProcessId>,
@@ -36,7 +35,8 @@ pub(super) struct Process {
     pub was_named: bool,
     /// Its exit will be reported, and has not been yet.
     is_watched: bool,
-    is_marked: bool,
+    /// What this daemon has given it.
+    flag: Flag,
     /// The families of which it is a head, in order.
     pub leads: SmallVec<[(VolumeId, Serial); 2]>,
     pub looks: Looks,
@@ -51,15 +51,19 @@ impl Process {
 }
 
 #[derive(Default)]
-pub(super) struct Processes(FxHashMap<ProcessId, Process>);
+pub(super) struct Processes {
+    records: FxHashMap<ProcessId, Process>,
+    /// The parents that an earlier daemon has vouched for, by child.
+    recalled: FxHashMap<ProcessId, ProcessId>,
+}
 
 impl Processes {
     pub fn get(&self, process: ProcessId) -> Option<&Process> {
-        self.0.get(&process)
+        self.records.get(&process)
     }
 
     pub fn get_mut(&mut self, process: ProcessId) -> Option<&mut Process> {
-        self.0.get_mut(&process)
+        self.records.get_mut(&process)
     }
 
     pub fn is_watched(&self, process: ProcessId) -> bool {
@@ -67,7 +71,7 @@ impl Processes {
     }
 
     pub fn ids(&self) -> impl Iterator<Item = ProcessId> {
-        self.0.keys().copied()
+        self.records.keys().copied()
     }
 
     /// A process and its ancestors, nearest first.
@@ -85,9 +89,9 @@ impl Processes {
         look: impl Fn(ProcessId) -> Observed<Parentage>,
     ) -> &mut Process {
         let mut child = process;
-        self.0.entry(process).or_default();
+        self.records.entry(process).or_default();
         for _ in 0..=ANCESTORS_MAX {
-            if self.0[&child].descent.is_some() {
+            if self.records[&child].descent.is_some() {
                 break;
             }
             let Ok(seen) =
@@ -105,11 +109,22 @@ impl Processes {
             record.marked_by = seen.and_then(|it| it.marked_by);
             record.descent = Some(seen.map_or(Descent::Orphan, |it| it.descent));
             let Some(parent) = record.parent.filter(|it| it.pid != 0) else { break };
-            self.0.entry(parent).or_default();
+            self.vouch(child);
+            self.records.entry(parent).or_default();
             self.link(Some(parent));
             child = parent;
         }
         self.get_mut(process).expect("it was just added")
+    }
+
+    /// Clears up a process's descent, if it still has the parent that an earlier daemon has vouched for.
+    fn vouch(&mut self, process: ProcessId) {
+        if let Some(record) = self.records.get_mut(&process)
+            && record.descent == Some(Descent::Unclear)
+            && record.parent == self.recalled.get(&process).copied()
+        {
+            record.descent = Some(Descent::Direct);
+        }
     }
 
     /// The record of a process whose exit will be reported.
@@ -151,7 +166,7 @@ impl Processes {
         let is_spare = |it: &Process| !it.is_watched && it.links == 0 && it.leads.is_empty();
         let mut next = Some(process);
         while let Some(spare) = next.filter(|&it| self.get(it).is_some_and(is_spare)) {
-            let parent = self.0.remove(&spare).and_then(|it| it.parent);
+            let parent = self.records.remove(&spare).and_then(|it| it.parent);
             next = self.unlink(parent);
         }
     }
@@ -187,10 +202,11 @@ impl Processes {
         occasion: Occasion,
         host: &dyn Host,
     ) -> Result<(), Unknown> {
-        if occasion == Occasion::Holding && self.get(head).is_some_and(|it| it.is_marked) {
+        if occasion == Occasion::Holding && self.get(head).is_some_and(|it| it.flag != Flag::Clear)
+        {
             return Ok(());
         }
-        let is_due = |it: &Process| it.descent == Some(Descent::Unclear) && !it.is_marked;
+        let is_due = |it: &Process| it.descent == Some(Descent::Unclear) && it.flag == Flag::Clear;
         let above = self
             .lineage(head)
             .skip(1)
@@ -199,14 +215,33 @@ impl Processes {
         for (process, occasion) in
             [(head, occasion)].into_iter().chain(above).collect::<SmallVec<[_; 2]>>()
         {
-            host.mark(process, occasion)?;
-            self.get_mut(process).into_iter().for_each(|it| it.is_marked = true);
+            let flag = host.mark(process, occasion)?;
+            self.get_mut(process).into_iter().for_each(|it| it.flag = flag);
         }
         Ok(())
     }
 }
 
 impl Callers {
+    /// The parent that has started a process, if this daemon has given it a flag but no mark.
+    pub fn parent_of_unmarked(&self, process: ProcessId) -> Option<ProcessId> {
+        let table = self.read();
+        let record = table.processes.get(process).filter(|it| it.is_watched)?;
+        record
+            .parent
+            .filter(|_| record.flag == Flag::Unmarked && record.descent == Some(Descent::Direct))
+    }
+
+    /// Takes that from an earlier daemon, or forgets it.
+    pub fn recall_parent(&self, process: ProcessId, parent: Option<ProcessId>) {
+        let processes = &mut self.write().processes;
+        processes.recalled.remove(&process);
+        if let Some(parent) = parent {
+            processes.recalled.insert(process, parent);
+            processes.vouch(process);
+        }
+    }
+
     /// Lets a process's pending changes be told from strangers', unless some of its ancestors are unknown.
     pub fn find_ancestors(&self, process: ProcessId) {
         let mut table = self.write();

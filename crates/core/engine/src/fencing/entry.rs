@@ -63,6 +63,8 @@ pub(super) enum RecoveryEntry {
     /// A [head](super::heads) of the lock that was taken at this time. Since version 5.
     /// Since version 6 it is followed by [when it left in doubt](Head::left_in_doubt).
     Head(VolumeId, Instant, Head),
+    /// The first process has [no mark](super::unmarked), and was started by the second. Since version 6.
+    Child(VolumeId, ProcessId, ProcessId),
 }
 
 /// What a [`RecoveryEntry::Told`] says of its process. All but the first are stored with an inode number that no file has.
@@ -122,6 +124,7 @@ impl RecoveryEntry {
             | Self::OwnLock(volume, _)
             | Self::Left(volume, _)
             | Self::Head(volume, ..)
+            | Self::Child(volume, ..)
             | Self::Guarded(volume)
             | Self::Present(volume, _)
             | Self::KnowsLosses(volume, _)

@@ -118,6 +118,7 @@ impl<L: RecoveryTable> Writers<L> {
         let opener = call.handle.and_then(|it| self.opener(it));
         if let Some(opener) = opener.filter(|&it| !is_own && it != call.caller.process) {
             self.callers.mark(opener);
+            self.store_if_unmarked(volume, opener);
         }
     }
 
@@ -171,6 +172,7 @@ impl<L: RecoveryTable> Writers<L> {
             self.recall_heads(locker);
         }
         self.store_if_untraced(file.volume, locker);
+        locker.process.inspect(|&it| self.store_if_unmarked(file.volume, it));
         locker
     }
 

@@ -28,6 +28,7 @@ mod syncs;
 mod table;
 #[cfg(test)]
 mod tests;
+mod unmarked;
 
 use std::collections::VecDeque;
 
@@ -56,6 +57,7 @@ pub(crate) use recovery::{KeptLock, KeptLockFile};
 use syncs::ToldSyncs;
 use table::Table;
 pub(crate) use table::{FreeSlots, Slot};
+use unmarked::Unmarked;
 
 /// What one shard knows of the node's processes: what they have open, what they could lose, and what
 /// they have lost.
@@ -71,6 +73,7 @@ pub(crate) struct Writers<L> {
     told_syncs: ToldSyncs,
     lost: LostLocks,
     heads: StoredHeads,
+    unmarked: Unmarked,
     now: Instant,
     version: Version,
     /// See [`Past::table_id`](crate::message::Past::table_id).
@@ -94,6 +97,7 @@ impl<L: RecoveryTable> Writers<L> {
             told_syncs: ToldSyncs::default(),
             lost: LostLocks::default(),
             heads: StoredHeads::default(),
+            unmarked: Unmarked::default(),
             now: Instant::default(),
             version: Version::OLDEST_RUNNABLE,
             asks: VecDeque::new(),
@@ -142,6 +146,7 @@ impl<L: RecoveryTable> Writers<L> {
         processes.extend(self.changes.authors());
         processes.extend(self.lockers().flatten());
         processes.extend(self.lost.takers().chain(self.heads.processes()));
+        processes.extend(self.unmarked.processes());
         processes.into_iter().collect()
     }
 
@@ -151,6 +156,7 @@ impl<L: RecoveryTable> Writers<L> {
             self.remove_fence(scope);
         }
         self.changes.forget(process);
+        self.forget_unmarked(process);
         self.locks.forget(process, &self.callers);
     }
 }

@@ -68,7 +68,9 @@ pub fn end_mount(
             }
             // It shows that its process has had the summary's error.
             RecoveryEntry::Fence(Scope::Locks(..), _) if has_summary => {}
-            RecoveryEntry::LostLock(..) | RecoveryEntry::LostRangeLock(..) => {}
+            RecoveryEntry::LostLock(..)
+            | RecoveryEntry::LostRangeLock(..)
+            | RecoveryEntry::Child(..) => {}
             RecoveryEntry::Open(..)
             | RecoveryEntry::OpenedIn(..)
             | RecoveryEntry::Newest(..)

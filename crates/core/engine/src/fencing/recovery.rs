@@ -115,6 +115,7 @@ impl<L: RecoveryTable> Writers<L> {
                 }
                 RecoveryEntry::Left(_, handle) => this.recover_left(handle, slot),
                 RecoveryEntry::Head(_, taken, head) => this.recover_head(taken, head, suffix, slot),
+                RecoveryEntry::Child(_, it, parent) => this.recover_unmarked(it, parent, slot),
                 RecoveryEntry::LostLock(_, locker) => {
                     lost_locks.push((None, completed(locker, None), slot));
                 }

@@ -59,6 +59,24 @@ fn a_workers_lock_in_a_cut_off_volume_does_not_hold_up_the_other_workers_of_a_st
     }
 }
 
+#[test]
+fn a_worker_that_could_get_no_mark_is_no_stray_to_the_next_daemon_while_it_has_its_parent() {
+    check(|rig, holder, kind, fault| {
+        *rig.kernel.unmarked.lock().unwrap() = Some(Vec::new());
+        let server = rig.create(D);
+        take(rig, holder, kind);
+        let workers @ [worker, orphan] = [rig.fork(server), rig.fork(server)];
+        for worker in workers {
+            take(rig, worker, Kind::Fcntl);
+            rig.call(worker, set(LockOwner::Range(1), LockMode::Unlocked)).unwrap();
+        }
+        rig.kernel.set_parent(orphan.pid, Some(0));
+        rig.reload(D);
+        lose_locks(rig, fault);
+        assert_eq!([is_fenced(rig, worker), is_fenced(rig, orphan)], [false, true]);
+    });
+}
+
 /// `AX2`. `AX9` was the same cut, made in another's line.
 #[test]
 fn a_descendant_at_any_depth_is_fenced() {
