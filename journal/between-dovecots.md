@@ -23,3 +23,14 @@ Dovecot 2.3 wants a revocation list even for a self-signed certificate, unless `
 | **A first passdb that fails for other addresses** | It gives 451, so a mail server that was forgotten keeps its mail. It checks both the sender and the machine that connected, since `login_trusted_networks` lets a whole network use `XCLIENT`. |
 
 Mail that is passed on has its own port and processes. That also ended [ML1](bugs/ml1-socket-bounces.md) and [ML2](bugs/ml2-to-ml10-mail-examples.md).
+
+## Cost
+
+Dovecot's LMTP proxy makes a connection for each message, so each now has a handshake. These are medians of one run, with three servers on three cores of a busy host:
+
+| ms | delivery, at the primary | delivery, passed on | login, at the primary | login, passed on |
+| --- | --- | --- | --- | --- |
+| in the clear | 21 | 20 | 7 | 8 |
+| with TLS | 21 | 35 | 6 | 18 |
+
+We have not measured that on a quiet machine, or its effect on throughput. A mail server that delivers to the primary itself avoids it.

@@ -16,3 +16,8 @@ Our first plan was a fixed gap. A second return to the same backup would then gi
 A folder's UIDs thus grow by at most one a second and a million for each return, which 32 bits allow. A second return is safe unless the folder has taken more than a message a second since the first, and `--millions` covers that.
 
 `HIGHESTMODSEQ` still goes back. A client that ignores this can miss changes of flags, but takes no message for another.
+
+## Cost
+
+One run did 430 homes a second, each with three folders of 100 messages, for 5,000 homes. All three nodes and the script shared three cores of a busy host with another cluster. A first version, which also replaced `dovecot-uidvalidity`, did 262 on a busier one.
+At that rate 750,000 mailboxes take half an hour. A real server has ten times the cores, but larger lists, and we have not run one. All servers work at once, each on its own volumes.
