@@ -1,8 +1,24 @@
-# FD9. A stalled index on a full disk (open)
+# FD9. A stalled index on a full disk
 
-`deleting_tiny_files_gives_back_the_space_of_the_index` hung for 25 minutes in one full run. It had passed in the run before, on the same code of the store, and is unchanged.
+`deleting_tiny_files_gives_back_the_space_of_the_index` once hung for 25 minutes, with the digest thread in RocksDB's `DelayWrite`. An independent check then showed it on three disks of 8 GB that another program had filled.
+After sixteen slow deletions, removing 900 MB freed nothing, and a reload hung.
 
-The stacks showed the digest thread in RocksDB's `DelayWrite`, under `DiskBatch::commit`. One compaction thread was sleeping between attempts, and another was in `SstFileManagerImpl::ClearError`, which waits for free space.
-The expiry thread was waiting for one of the store's locks. So we take it that writes were stopped until a compaction, which needed room that only the stopped digest could make. We did not see whether the ballast was still there.
+**Cause.** A compaction met `ENOSPC`. RocksDB then starts none without room for twice its input, and each checkpoint adds a table to level 0. At that level's limit, writes and flushes wait for the compaction, without an error.
+Deleted mail gives its room back only after a write and a flush. Stopping the store joined the waiting thread.
 
-It is not fixed, and has no expected failure, since we cannot provoke it. The fix to try is to write with `no_slowdown`, and to treat a refused write as one that has found no room. A test could bring it about with a low limit on tables in level 0.
+**Fix.** Nothing waits for a compaction that has failed (`stalls.rs`).
+
+- A listener counts the failures for lack of room, and makes RocksDB forget those of compactions. The next attempt then needs room only for its output.
+- After a failure, a thread that never writes turns automatic compactions off, which also lifts RocksDB's limits on level 0. It releases the ballast.
+- It turns them on after 2 s, or up to a minute while they keep failing, and lends them the reserve. It does neither while another program has taken the ballast's room.
+- A writer can still wait for memtables that cannot be flushed. That thread then gives it the reserve in steps, or cancels the wait if the store is stopping.
+
+**Options that we read through and did not build.** With `no_slowdown` and a retry, the wait becomes ours, but the deletions still cannot pass the limit. A ballast for the largest compaction fails once another program takes its room.
+Lifting the limits for good would lose the bound on level 0 under a burst.
+
+**Two more faults.** An erasure's compaction counted as done if the next write succeeded, which it does after `ENOSPC`. It now compares the count of failures.
+And any compaction filter makes RocksDB rewrite tables that are 30 days old (AT3), so `periodic_compaction_seconds` is now 0. Neither has a test.
+
+**Tests.** `deleting_goes_on_while_a_compaction_has_no_room_and_then_gives_it_some` and `a_store_stops_although_its_checkpoints_are_behind_a_compaction_that_has_no_room`.
+
+**Cost.** One thread. While compactions rest, level 0 grows by a table for each checkpoint, and reads slow down. Each failed attempt fills the disk for about a second.

@@ -157,6 +157,8 @@ pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::
         emberfs_host::give_way();
         CompactionDecision::Keep
     });
+    // With any filter, RocksDB would otherwise rewrite each table that is 30 days old.
+    options.set_periodic_compaction_seconds(0);
     // Tables reach the disk in the same small steps as segments do.
     options.set_writable_file_max_buffer_size(crate::writeback::STEP);
     options.set_bytes_per_sync(crate::writeback::STEP);

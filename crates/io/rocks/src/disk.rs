@@ -9,7 +9,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -30,6 +30,7 @@ use crate::freeing::HeldTables;
 use crate::non_blocking::InMemory;
 use crate::segments::{Pin, Segments, SnapshotPin, Usage};
 use crate::spare_manifest::SpareManifest;
+use crate::writeback::Writeback;
 use crate::{OpenError, damaged_tables, lock, spare_tables, summary, sys};
 
 /// The directory of the index, within that of the store.
@@ -46,8 +47,9 @@ struct Open {
     index: DB,
     /// Set if the disk was too full to open the index for writing.
     is_read_only: bool,
-    /// Set once a write has exceeded a quota. RocksDB resumes by itself only after `ENOSPC`.
-    has_met_quota: AtomicBool,
+    /// Set once RocksDB has exceeded a quota, or found no descriptor. It resumes by itself only after `ENOSPC`.
+    has_given_up: AtomicBool,
+    failures_for_room: Arc<AtomicU64>,
     segments: Segments,
     segment_bytes: u64,
     table: Mutex<Table>,
@@ -76,6 +78,25 @@ impl Table {
     }
 }
 
+struct Background {
+    writeback: Arc<Writeback>,
+    failures_for_room: Arc<AtomicU64>,
+}
+
+impl sys::Listener for Background {
+    fn before_flush(&self) {
+        self.writeback.sync();
+    }
+
+    /// A failed compaction changes nothing. If RocksDB remembered it, it would demand room for twice the input of the
+    /// next, although one that drops deleted rows needs little.
+    fn excuses(&self, is_of_compaction: bool, error: &str) -> bool {
+        let lacks_room = error.contains(NO_SPACE) || error.contains(NO_DESCRIPTOR);
+        self.failures_for_room.fetch_add(lacks_room.into(), SeqCst);
+        lacks_room && is_of_compaction
+    }
+}
+
 impl Disk {
     pub(crate) fn open(
         dir: &Path,
@@ -93,8 +114,9 @@ impl Disk {
 
         let mut options = index_options(config, sizes).map_err(io::Error::other)?;
         options.create_if_missing(true);
-        let writeback = Arc::clone(&segments.writeback);
-        sys::before_each_flush(&mut options, move || writeback.sync());
+        let (writeback, failures_for_room) = (Arc::clone(&segments.writeback), Arc::default());
+        let failures = Arc::clone(&failures_for_room);
+        sys::listen(&mut options, Background { writeback, failures_for_room: failures });
         let mut opened = DB::open(&options, &index);
         let is_read_only = opened.as_ref().is_err_and(is_full) && has_index;
         if is_read_only {
@@ -111,7 +133,8 @@ impl Disk {
         Ok(Self(Arc::new(Open {
             index,
             is_read_only,
-            has_met_quota: false.into(),
+            has_given_up: false.into(),
+            failures_for_room,
             segments,
             segment_bytes: sizes.segment,
             table,
@@ -150,7 +173,7 @@ impl Disk {
 
     /// Whether the index takes no write until it is opened again.
     pub(crate) fn is_read_only(&self) -> bool {
-        self.0.is_read_only || self.0.has_met_quota.load(Relaxed)
+        self.0.is_read_only || self.0.has_given_up.load(Relaxed)
     }
 
     /// Brings the spare copies up to date after a flush or a compaction, as far as it can.
@@ -205,9 +228,28 @@ impl Disk {
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
         options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+        // The call has no result. But RocksDB refuses writes after any failure that has not been excused.
+        let failures = || self.0.write(WriteBatch::default()).map(|()| self.failures_for_room());
+        let Ok(before) = failures() else { return false };
         self.0.index.compact_range_opt(Some(keys.start), Some(keys.end), &options);
-        // The call has no result, but RocksDB refuses writes after a compaction has failed.
-        self.0.write(WriteBatch::default()).is_ok()
+        failures().is_ok_and(|after| after == before)
+    }
+
+    /// How many flushes and compactions have failed because the disk, or the table of descriptors, was full.
+    pub(crate) fn failures_for_room(&self) -> u64 {
+        self.0.failures_for_room.load(SeqCst)
+    }
+
+    /// Turns automatic compactions on or off, and with them all waiting for them. Returns false if that is in doubt.
+    /// A full disk only keeps RocksDB from writing the new value to a file, which we never read.
+    pub(crate) fn set_compacting(&self, is_on: bool) -> bool {
+        let value = if is_on { "false" } else { "true" };
+        self.0.index.set_options(&[("disable_auto_compactions", value)]).is_ok()
+    }
+
+    /// Makes every flush, and every write that has to wait, fail with [`Fault::Full`] from now on.
+    pub(crate) fn end_writing(&self) {
+        self.0.index.cancel_all_background_work(false);
     }
 
     /// All segments together.
@@ -293,6 +335,10 @@ impl Medium for Disk {
         // and resumes only when none is pending. It refuses a write at once. So this write comes
         // first, even if it is empty.
         self.0.write(summary::deletion(&self.0.index, &empty)?)?;
+        // A flush that finds no descriptor costs a restart, so it waits while there is none.
+        if File::open(self.index_path()).is_err_and(|error| lacks_descriptor(&error)) {
+            return Err(Fault::Full);
+        }
         self.0.index.flush().map_err(|error| self.0.fault(&error))?;
         self.refresh_spares();
         let mut table = lock(&self.0.table);
@@ -400,8 +446,9 @@ impl Open {
 
     /// Damage makes the node restart, so a shortage of resources must not be mistaken for it.
     fn fault(&self, error: &rocksdb::Error) -> Fault {
-        if is_full(error) {
-            self.has_met_quota.fetch_or(says(error, [OVER_QUOTA]), Relaxed);
+        let is_final = says(error, [OVER_QUOTA, NO_DESCRIPTOR]);
+        if is_final || is_full(error) || error.kind() == ErrorKind::ShutdownInProgress {
+            self.has_given_up.fetch_or(is_final, Relaxed);
             return Fault::Full;
         }
         assert!(is_damage(error), "cannot write the index of the shared area: {error}");
@@ -494,6 +541,7 @@ impl Batch for DiskBatch<'_> {
     fn commit(mut self) -> Result<(), Fault> {
         self.write_blobs().map_err(|error| match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Fault::Full,
+            _ if lacks_descriptor(&error) => Fault::Full,
             _ => panic!("cannot write a segment of the shared area: {error}"),
         })?;
 
@@ -554,10 +602,17 @@ fn says<const N: usize>(error: &rocksdb::Error, phrases: [&str; N]) -> bool {
     phrases.iter().any(|phrase| error.as_ref().contains(phrase))
 }
 
+const NO_SPACE: &str = "No space left on device";
 const OVER_QUOTA: &str = "Disk quota exceeded";
+/// The text of `ENFILE` begins with this too.
+const NO_DESCRIPTOR: &str = "Too many open files";
+
+fn lacks_descriptor(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+}
 
 fn is_full(error: &rocksdb::Error) -> bool {
-    says(error, ["No space left on device", OVER_QUOTA])
+    says(error, [NO_SPACE, OVER_QUOTA])
 }
 
 pub fn open_error(error: rocksdb::Error) -> OpenError {

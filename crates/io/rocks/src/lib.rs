@@ -36,6 +36,7 @@ mod space;
 mod spare_manifest;
 mod spare_tables;
 mod splice;
+mod stalls;
 mod summary;
 mod sys;
 mod verify;

@@ -36,7 +36,7 @@ use crate::space::SpaceMonitor;
 use crate::workers::DigestJob;
 use crate::{
     Cold, Config, Disk, OpenError, Reader, Space, background_scrub, lock, maintenance, read_errors,
-    rebuild, spare_manifest, workers,
+    rebuild, spare_manifest, stalls, workers,
 };
 
 /// How many reads the disk may be given at once.
@@ -85,6 +85,8 @@ pub struct Service {
     events: Mutex<Receiver<StoreEvent>>,
     findings: Mutex<Receiver<(u64, ScrubResult)>>,
     threads: Vec<JoinHandle<()>>,
+    /// This thread outlasts the others, and ends when the sender is dropped.
+    stall_guard: Option<(Sender<()>, JoinHandle<()>)>,
 }
 
 struct Queues {
@@ -186,7 +188,10 @@ impl Service {
         });
         shared.refresh_space();
         let (events, findings) = (Mutex::new(received), Mutex::new(findings));
-        let mut service = Self { shared, queues: None, events, findings, threads: Vec::new() };
+        let (running, others) = mpsc::channel();
+        let guard = shared.spawn("stalls", 0, move |it| stalls::prevent(it, &others))?;
+        let (threads, stall_guard) = (Vec::new(), Some((running, guard)));
+        let mut service = Self { shared, queues: None, events, findings, threads, stall_guard };
         service.cold().start(&config.shelves)?;
         service.spawn_all(config, reader.clone())?;
         service.spawn("old-indexes", 10, |it| old_indexes.run(it))?;
@@ -277,8 +282,8 @@ impl Service {
         self.shared.space()
     }
 
-    /// Whether the index takes no write, because the disk had no room at all or met a quota, and there
-    /// is room now. It changes nothing until it has been stopped and started again.
+    /// Whether the index takes no write, because it had no room at all, met a quota or found no descriptor, and
+    /// that has passed. It changes nothing until it has been stopped and started again.
     pub fn wants_reopening(&self) -> bool {
         self.shared.wants_reopening.load(Relaxed)
     }
@@ -335,6 +340,10 @@ impl Drop for Service {
         self.shared.disk.segments().writeback.stop();
         for thread in self.threads.drain(..).chain(self.shared.cold.lanes.close()) {
             // A panic has been reported already.
+            drop(thread.join());
+        }
+        if let Some((running, thread)) = self.stall_guard.take() {
+            drop(running);
             drop(thread.join());
         }
     }

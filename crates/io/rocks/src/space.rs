@@ -13,7 +13,7 @@
 //!    last half of the ballast's space, because the index and the cleaner need it in order to
 //!    reclaim more. The space for digesting one journal is kept in a second file, the *reserve*,
 //!    which is shortened only as jobs need it. The deletions that would free space are behind
-//!    those jobs.
+//!    those jobs. A compaction that has [found no room](crate::stalls) may borrow it.
 
 use std::fs::{self, File};
 use std::io;
@@ -65,6 +65,8 @@ pub struct SpaceMonitor {
     short_since: Option<Instant>,
     /// The length of the reserve.
     reserved: u64,
+    /// How much more it had before compactions borrowed it.
+    lent: u64,
     pretends_full: bool,
 }
 
@@ -86,6 +88,7 @@ impl SpaceMonitor {
             // A disk that is full at the start has been so for a while, and opening needs room.
             short_since: Instant::now().checked_sub(BALLAST_DELAY),
             reserved,
+            lent: 0,
             pretends_full,
         })
     }
@@ -204,6 +207,33 @@ impl SpaceMonitor {
         self.release_ballast();
         if self.reserved > 0 {
             self.resize_reserve(0);
+        }
+    }
+
+    /// Whether a memtable can be flushed. If not, another program has taken the ballast's room.
+    pub fn has_room_for_index(&mut self) -> bool {
+        self.measure();
+        self.free >= self.sizes.ballast / 2
+    }
+
+    /// Lets compactions use the reserve's room, until [`Self::take_back_reserve`].
+    pub fn lend_reserve(&mut self) {
+        if self.reserved > 0 {
+            self.lent += self.reserved;
+            self.resize_reserve(0);
+        }
+    }
+
+    /// Takes back as much of what was lent as leaves the ballast's room free.
+    pub fn take_back_reserve(&mut self) {
+        self.lent = self.lent.min(self.sizes.reserve.saturating_sub(self.reserved));
+        if self.lent > 0 {
+            self.measure();
+            let bytes = self.lent.min(self.free.saturating_sub(self.sizes.ballast));
+            if bytes > 0 {
+                self.lent -= bytes;
+                self.resize_reserve(self.reserved + bytes);
+            }
         }
     }
 

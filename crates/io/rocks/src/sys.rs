@@ -1,8 +1,8 @@
-//! The two system calls that have no safe wrapper elsewhere.
+//! The calls that have no safe wrapper elsewhere.
 
 #![allow(unsafe_code)]
 
-use std::ffi::c_void;
+use std::ffi::{CStr, c_void};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -22,39 +22,69 @@ pub fn write_back(file: &File, bytes: &Range<u64>) -> io::Result<()> {
     }
 }
 
-/// Has RocksDB call `hook` in every flush, after it has chosen the memtables and before it writes
-/// them. That holds only while `atomic_flush` is off. If `hook` panics, the process aborts.
-pub fn before_each_flush<F: Fn() + Send + Sync + 'static>(options: &mut Options, hook: F) {
-    unsafe extern "C" fn call<F: Fn()>(
-        hook: *mut c_void,
+/// What RocksDB tells of its background work, from any thread. If a method panics, the process aborts.
+pub trait Listener: Send + Sync + 'static {
+    /// Called in every flush, after RocksDB has chosen the memtables and before it writes them. That holds only
+    /// while `atomic_flush` is off.
+    fn before_flush(&self);
+    /// Called for each failure, with RocksDB's lock held. RocksDB forgets the error if this returns true.
+    fn excuses(&self, is_of_compaction: bool, error: &str) -> bool;
+}
+
+/// Adds a listener to the options.
+pub fn listen<L: Listener>(options: &mut Options, listener: L) {
+    /// `BackgroundErrorReason::kCompaction`, which a failed write to the manifest is not.
+    const COMPACTION: u32 = 1;
+
+    unsafe extern "C" fn on_flush<L: Listener>(
+        listener: *mut c_void,
         _: *mut ffi::rocksdb_t,
         _: *const ffi::rocksdb_flushjobinfo_t,
     ) {
         // SAFETY: this is the box made below, which lives until `destroy`.
-        unsafe { (*hook.cast::<F>())() }
+        unsafe { (*listener.cast::<L>()).before_flush() }
     }
-    unsafe extern "C" fn destroy<F>(hook: *mut c_void) {
+    unsafe extern "C" fn on_error<L: Listener>(
+        listener: *mut c_void,
+        reason: u32,
+        status: *mut ffi::rocksdb_status_ptr_t,
+    ) {
+        let mut message = std::ptr::null_mut();
+        // SAFETY: the listener is as above, and the status lives throughout this call. The message is null or a C
+        // string that we own.
+        unsafe {
+            ffi::rocksdb_status_ptr_get_error(status, &raw mut message);
+            if !message.is_null() {
+                let error = CStr::from_ptr(message).to_string_lossy().into_owned();
+                ffi::rocksdb_free(message.cast());
+                if (*listener.cast::<L>()).excuses(reason == COMPACTION, &error) {
+                    ffi::rocksdb_reset_status(status);
+                }
+            }
+        }
+    }
+    unsafe extern "C" fn destroy<L>(listener: *mut c_void) {
         // SAFETY: this is the box made below, and RocksDB destroys a listener once, after its last use.
-        drop(unsafe { Box::from_raw(hook.cast::<F>()) });
+        drop(unsafe { Box::from_raw(listener.cast::<L>()) });
     }
     // RocksDB calls every callback without checking for null.
     extern "C" fn ignore<A>(_: *mut c_void, _: A) {}
     extern "C" fn ignore_two<A, B>(_: *mut c_void, _: A, _: B) {}
 
-    // SAFETY: the callbacks may run on any thread, which `F` allows. The options are borrowed
+    // SAFETY: the callbacks may run on any thread, which `L` allows. The options are borrowed
     // exclusively, and take ownership of the listener.
     unsafe {
         let listener = ffi::rocksdb_eventlistener_create(
-            Box::into_raw(Box::new(hook)).cast(),
-            Some(destroy::<F>),
-            Some(call::<F>),
+            Box::into_raw(Box::new(listener)).cast(),
+            Some(destroy::<L>),
+            Some(on_flush::<L>),
             Some(ignore_two),
             Some(ignore_two),
             Some(ignore_two),
             Some(ignore),
             Some(ignore),
             Some(ignore_two),
-            Some(ignore_two),
+            Some(on_error::<L>),
             Some(ignore),
             Some(ignore),
         );

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use emberfs_types::{ExportId, InodeId, Kind, SpaceLevel, StoreEvent, StoreJob, Wanted};
 use rig::support::{History, VOLUME};
-use rig::{MIB, Mounted, Store, eventually};
+use rig::{MIB, Mounted, Store, eventually, files};
 
 /// Delivers mail, a megabyte or so at a time, until the store says that space is low.
 fn fill(store: &mut Store, history: &mut History, size: usize) -> Vec<InodeId> {
@@ -111,6 +111,63 @@ fn a_whole_journal_is_digested_although_something_else_has_taken_the_ballasts_ro
     history.remove(file);
     store.digest(&history);
     store.check(&history);
+}
+
+/// A store with a large file, whose index is one table short of a compaction that the disk has no room for.
+/// Also returns that file, and some tiny ones.
+fn with_no_room_to_compact(disk: &Mounted) -> (Store, History, InodeId, Vec<InodeId>) {
+    let (mut store, mut history) = (Store::start(&disk.path()), History::default());
+    let (large, mut tiny) = (history.create(Kind::File), Vec::new());
+    (0..64).for_each(|_| history.append(large, MIB));
+    for name in ["ballast", "reserve"] {
+        fs::remove_file(disk.path().join("shared").join(name)).unwrap();
+    }
+    while files(&disk.path(), "index", ".sst").len() < 7 {
+        for _ in 0..900 {
+            tiny.push(history.create(Kind::File));
+            history.append(tiny[tiny.len() - 1], 500);
+        }
+        store.digest(&history);
+        store.checkpoint();
+    }
+    fs::write(disk.path().join("gap"), vec![1; 3 * MIB]).unwrap();
+    hog(&disk.path().join("hog"));
+    fs::remove_file(disk.path().join("gap")).unwrap();
+    wait_until_low(&mut store);
+    (store, history, large, tiny)
+}
+
+#[test]
+fn deleting_goes_on_while_a_compaction_has_no_room_and_then_gives_it_some() {
+    let disk = Mounted::tmpfs(256 * MIB);
+    let (mut store, mut history, large, tiny) = with_no_room_to_compact(&disk);
+    let tables = || files(&disk.path(), "index", ".sst").len();
+    // The index would stop all writes at 21 tables.
+    for &file in &tiny[..20] {
+        history.remove(file);
+        store.digest(&history);
+        store.checkpoint();
+    }
+    assert!(tables() > 21, "a compaction has had room");
+    history.remove(large);
+    store.digest(&history);
+    eventually(|| !store.service.space().low && tables() < 14);
+    store.check(&history);
+}
+
+#[test]
+fn a_store_stops_although_its_checkpoints_are_behind_a_compaction_that_has_no_room() {
+    let disk = Mounted::tmpfs(256 * MIB);
+    let (mut store, mut history, _, tiny) = with_no_room_to_compact(&disk);
+    for &file in &tiny[..8] {
+        history.remove(file);
+        store.digest(&history);
+        store.checkpoint();
+    }
+    history.remove(tiny[8]);
+    store.submit(&history);
+    let stop = std::thread::spawn(|| store.service.shutdown());
+    eventually(|| stop.is_finished());
 }
 
 /// Replaces the contents of a file `rounds` times, at a pace that the store can keep.
