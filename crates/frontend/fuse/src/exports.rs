@@ -9,12 +9,16 @@
 //!   to none.
 //! - A new daemon can take over at any step.
 //! - The reply grants no access. The kernel demands `CAP_DAC_READ_SEARCH`, and the `open` is checked as any other.
+//! - In a user namespace the kernel asks first, so any user can make up a node id. One of a volume that the node does
+//!   not know never reaches the engine, which would report that volume as unavailable.
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use emberfs_host::now;
 use emberfs_types::{
     Answer, Call, CallId, Errno, FileId, Inode, InodeId, Instant, Kind, Name, Op, Reply, VolumeId,
+    WAIT_MAX,
 };
 use rustc_hash::FxHashMap;
 
@@ -29,6 +33,9 @@ pub const NO_PROOF: Errno = Errno(libc::ENOMEM);
 
 /// Beyond this many threads that have seen a removed file, all are forgotten.
 const THREADS_MAX: usize = 1 << 14;
+
+/// How often the map is consulted about an unknown volume. A shard learns of a new one well within that time.
+const MAP_PAUSE: Duration = Duration::from_millis(250);
 
 /// What a lookup of `.` or `..` asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,20 +137,25 @@ impl Exports {
     }
 
     /// Must see every call. Only the map knows the parent of a volume's top directory.
-    pub fn consult_map(
-        &mut self,
-        id: CallId,
-        call: &mut Call,
-        map: &impl CallbackView,
-    ) -> Result<(), Errno> {
-        let Some(asked) = self.asked.get_mut(&id) else { return Ok(()) };
-        asked.is_gone = map.lacks_volume(call.file.volume, asked.since);
+    pub fn consult_map(&mut self, id: CallId, mut call: Call, map: &impl CallbackView) -> Next {
+        let Some(asked) = self.asked.get_mut(&id) else { return Next::Call(call) };
+        let volume = call.file.volume;
+        let was_gone = std::mem::replace(&mut asked.is_gone, map.lacks_volume(volume, asked.since));
+        let is_known = map.knows_volume(volume);
+        if asked.is_gone && (is_known || was_gone) {
+            return Next::Reply(Err(Errno::ESTALE));
+        }
+        if !is_known {
+            let may_wait = asked.is_gone || now() - asked.since < WAIT_MAX;
+            let again = Next::Inspecting(call, now() + MAP_PAUSE);
+            return if may_wait { again } else { Next::Reply(Err(NO_PROOF)) };
+        }
         if call.file.inode == InodeId::ROOT && asked.dots == Dots::Parent {
             asked.dots = Dots::FoundParent;
-            let errno = if asked.is_gone { Errno::ESTALE } else { NO_PROOF };
-            call.file = map.above(call.file.volume).ok_or(errno)?;
+            let Some(above) = map.above(volume) else { return Next::Reply(Err(NO_PROOF)) };
+            call.file = above;
         }
-        Ok(())
+        Next::Call(call)
     }
 
     /// Must be called before each answer, since the map may have spoken during the call.

@@ -360,6 +360,10 @@ impl CallbackView for EngineCallbacks<'_> {
         self.0.placement(volume).map_or_else(is_up_to_date, |it| it.is_removed())
     }
 
+    fn knows_volume(&self, volume: VolumeId) -> bool {
+        volume == VolumeId::RESERVED || self.0.placement(volume).is_some()
+    }
+
     fn above(&self, volume: VolumeId) -> Option<FileId> {
         Some(self.0.placement(volume).filter(|it| !it.is_removed())?.junction?.0)
     }

@@ -38,15 +38,16 @@ impl Session {
     pub fn check_call(
         &mut self,
         id: CallId,
-        mut call: Call,
+        call: Call,
         callbacks: &impl CallbackView,
     ) -> Option<Call> {
         if self.inode_queues.is_abandoned(id) {
             return self.finish_abandoned(id, &Err(Errno::EIO));
         }
-        if let Err(errno) = self.exports.consult_map(id, &mut call, callbacks) {
-            return self.reply(id, Err(errno));
-        }
+        let call = match self.exports.consult_map(id, call, callbacks) {
+            Next::Call(call) => call,
+            next => return self.proceed(id, next),
+        };
         let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
         let next = match self.exports.check_open(id, request.tracked.tid, call) {
             Next::Call(call) => self.page_cache.check_call(&mut request.tracked, call, callbacks),

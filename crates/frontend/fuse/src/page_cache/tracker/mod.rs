@@ -90,6 +90,10 @@ pub trait CallbackView {
     fn lacks_volume(&self, _volume: VolumeId, _since: Instant) -> bool {
         false
     }
+    /// Whether the node has a volume's entry in the map, even one that tells of its removal.
+    fn knows_volume(&self, _volume: VolumeId) -> bool {
+        true
+    }
     /// The directory in which a volume has its name.
     fn above(&self, _volume: VolumeId) -> Option<FileId> {
         None
