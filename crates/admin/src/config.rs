@@ -485,7 +485,7 @@ impl Config {
     }
 
     /// Stands in for the default runtime directory while it exists. Only root can make it, and a
-    /// supervisor does so if `/dev/shm` has no inode left.
+    /// supervisor does so as a service, or if `/dev/shm` has no inode left.
     pub fn spare_runtime_dir(&self) -> PathBuf {
         self.default_runtime_dir_in("/run")
     }

@@ -56,7 +56,7 @@ use std::path::Path;
 
 use emberfs_admin::Config;
 
-pub use dirs::remove_runtime;
+pub use dirs::{is_too_full_to_reload, remove_runtime};
 pub use disk_presence::Disks;
 pub use ended_mounts::expect_recent_supervisor;
 pub use error::Error;
