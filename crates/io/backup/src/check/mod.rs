@@ -67,7 +67,7 @@ pub struct Latest {
 /// How the check reads.
 #[derive(Clone, Copy, Debug)]
 pub struct CheckOptions {
-    /// A new target is chosen once some object has gone unread for this long, or damage has been replaced.
+    /// A new target is chosen once the last one is this old, or damage has been replaced.
     pub every: Duration,
     /// How fast it may read.
     pub bytes_per_second: u64,
@@ -147,10 +147,12 @@ fn latest(ledger: &Ledger, newest: &Manifest) -> Latest {
 }
 
 /// After a repair no backup may be checked whole. A date in the future must not put the check off.
+/// Nor must the youth of all objects, because `prune` keeps the last backup that was checked, with any erased mail.
 fn is_due(ledger: &Ledger, newest: &Manifest, every: Duration) -> bool {
     let as_of = ledger.checked(newest).as_of;
+    let last = ledger.target.into_iter().fold(newest.summary.last_thorough(), Ord::max).min(as_of);
     newest.summary.addenda.upkeep.last_repair > Some(as_of)
-        || (Utc::now() - as_of.time()).to_std().ok().is_none_or(|age| age >= every)
+        || (Utc::now() - last.time()).to_std().ok().is_none_or(|age| age >= every)
 }
 
 /// The objects that nobody has read since a backup began. Their hashes give an order that has nothing to do with

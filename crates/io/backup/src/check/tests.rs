@@ -120,6 +120,18 @@ fn the_backup_after_a_check_replaces_what_that_found_and_is_checked_at_once() {
 }
 
 #[test]
+fn a_check_is_due_after_its_period_although_every_object_is_younger() {
+    let (mut site, monthly) = (Site::with_packs(), CheckOptions { every: 30 * DAY, ..STEPWISE });
+    let backup = site.quick();
+    let long_ago = Some(BackupId::new(Utc::now() - 31 * DAY, None));
+    site.edit_last_manifest(|it| it.summary.addenda.upkeep.last_thorough = long_ago);
+    site.finish_check(monthly);
+    assert!(site.checked(&backup).is_whole());
+    site.quick();
+    assert!(!site.turn(monthly));
+}
+
+#[test]
 fn a_quick_backup_replaces_what_verify_has_found_unless_that_has_passed() {
     let mut site = Site::with_packs();
     let packs = site.packs();
