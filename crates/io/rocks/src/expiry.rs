@@ -160,6 +160,8 @@ fn advance(shared: &Shared, checked: &mut Checked) -> Result<(), Stopped> {
         outlast_snapshots(shared)?;
         shared.disk.refresh_spares();
         overwrite_journal(shared)?;
+        // A repack or a seed that was under way may have brought more since the round began.
+        backdate_packs(shared, round.began)?;
         return save(shared, |it| (it.round, it.expired_before) = (None, Some(round.began)));
     }
     let copies = Checked::from_iter(lock(&shared.writer).digested());
@@ -167,18 +169,40 @@ fn advance(shared: &Shared, checked: &mut Checked) -> Result<(), Stopped> {
     if new.is_empty() && !is_requested {
         return Ok(());
     }
-    // Otherwise a crash would have the journal write the deleted contents again, behind the round.
-    until(shared, RETRY, || succeeded(shared, shared.disk.make_durable()))?;
+    // Its flush also keeps a crash from having the journal write the deleted contents again, behind the round.
+    backdate_packs(shared, now())?;
     let complete = erased_through(shared);
     erasures
         .retain(|it| copies.contains_key(&it.volume) && Some(&it.time) >= complete.get(&it.volume));
     save(shared, |state| {
-        let began = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+        let began = now();
         let _no_batch = lock(&shared.writer);
         let round = Round { began, first_young: shared.disk.close_tail(), next_key: Vec::new() };
         let new = new.iter().map(|&(volume, time)| Erasure { volume, time, began });
-        state.erasures = erasures.iter().copied().chain(new).collect();
+        // The date may have been set back since the earlier rounds, which must not vouch for this one.
+        let earlier = |time: u64| time.min(began.saturating_sub(1));
+        let old = erasures.iter().map(|&it| Erasure { began: earlier(it.began), ..it });
+        state.erasures = old.chain(new).collect();
+        state.expired_before = state.expired_before.map(earlier);
         (state.is_requested, state.round) = (false, Some(round));
+    })
+}
+
+/// In nanoseconds since 1970.
+fn now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
+}
+
+/// Dates the packs that a clock has put in the future to just before `time`, and makes everything durable. Only a pack
+/// that is older than a round holds up its erasures.
+fn backdate_packs(shared: &Shared, time: u64) -> Result<(), Stopped> {
+    let date = |nanos| {
+        let since = Duration::from_nanos(nanos);
+        Timestamp { seconds: since.as_secs().cast_signed(), nanos: since.subsec_nanos() }
+    };
+    until(shared, RETRY, || {
+        let dated = lock(&shared.writer).backdate_packs(date(now()), date(time.saturating_sub(1)));
+        succeeded(shared, dated.and_then(|()| shared.disk.make_durable()))
     })
 }
 

@@ -3,6 +3,8 @@
 use std::ops::DerefMut;
 use std::sync::Arc;
 
+use emberfs_types::Timestamp;
+
 use crate::extent::Extent;
 use crate::key::{self, Key};
 use crate::{
@@ -41,6 +43,12 @@ impl<M: Medium> Writer<Tiered<M>> {
     pub fn release(&mut self, id: PackId) -> Result<(), Fault> {
         let released = self.medium().packs().get(id).map(|pack| Pack { is_held: false, ..pack });
         self.put_packs(released, None)
+    }
+
+    /// Gives the date `to` to the packs that claim to be younger than `now`, since a clock was ahead.
+    pub fn backdate_packs(&mut self, now: Timestamp, to: Timestamp) -> Result<(), Fault> {
+        let ahead = self.medium().packs().matching(|pack| pack.written > now);
+        self.put_packs(ahead.into_iter().map(|pack| Pack { written: to, ..pack }), None)
     }
 
     /// Looks among a disk's strays for the packs whose rows were lost, and records where they are.
