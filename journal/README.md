@@ -767,6 +767,11 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [CT9 and CT5. A family was dated wrongly](bugs/ct9-recovery-at-time-zero.md)
 - [AX6, AX4a and AX7. Many locks, and no more threads](bugs/ax6-many-locks.md)
 - [FD9. A stalled index on a full disk](bugs/fd9-a-stalled-index-on-a-full-disk.md)
+- [AX4b. A short lack of descriptors ended the daemon](bugs/ax4b-no-descriptor.md)
+- [AX5. A handle of an unknown volume made a healthy node report an outage](bugs/ax5-made-up-handles.md)
+- [AX8. A user who filled `/dev/shm` turned a reload into an outage](bugs/ax8-full-dev-shm-and-reloads.md)
+- [OW2. With `verify_days`, erased mail could stay in the repository](bugs/ow2-check-is-never-due.md)
+- [OW3. `erase --status` said "gone" while a slow disk had the bytes](bugs/ow3-erasure-trusts-the-date.md)
 - [RO1. `roll` and `rebalance` reported more than they knew](bugs/ro1-roll-and-rebalance.md)
 - [RO3. `roll` took a crash for the reboot that it had ordered](bugs/ro3-roll-takes-a-crash-for-a-reboot.md)
 - [`--removed-since` was read in the server's zone](bugs/removed-since-in-the-servers-zone.md)
