@@ -213,6 +213,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [The fourteenth check of the promises, and the bugs that were planted for the audit](checks/promise-check-14.md)
 - [The fifteenth check: clients, handles, the standby, and why waits for locks fail](checks/promise-check-15.md)
 - [The sixteenth check: release 0.6, on one machine and on 48](checks/promise-check-16.md)
+- [Release 0.6 on 24 separate machines](checks/24-machines.md)
 - [Failed changes, the end of a watch, and the library's own close](checks/failed-changes-and-ended-watches.md)
 - [An attack on backups, the trash, and the upgrade from release 0.3](checks/backups-trash-and-upgrade.md)
 - [An attack on fsync, locks, the mount and descriptors](checks/calls-after-release-0.3.md)
