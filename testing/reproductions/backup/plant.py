@@ -6,15 +6,13 @@ import os
 import re
 import shutil
 import stat
+import subprocess
 
 import rig
 from rig import WORK, must, run, until
+from rig import say as say
 
 REPO = f"--repo {WORK}/repo --key-file {WORK}/key"
-
-
-def say(line, limit=60):
-    return run(line, limit=limit, show=True)
 
 
 def backups(path="/", repo=REPO):
@@ -38,6 +36,14 @@ def found_below(top, mail):
     """How many of the messages are anywhere below a directory, under any name."""
     there = {rig.contents(f"{at}/{name}") for at, _, names in os.walk(top) for name in names}
     return sum(data in there for data in mail.values())
+
+
+def browse(repo: str, path: str = "/", options: str = "", launcher: str = "") -> subprocess.Popen[bytes]:
+    """Mounts the backups of `path` on `history`."""
+    process = rig.spawn(f"{launcher} emberfs backup mount {options} history {path} {repo}", "mount")
+    until("the mount of the backups", lambda: os.path.ismount("history") or process.poll() is not None)
+    rig.need(process.poll() is None, f"`backup mount` has ended: {rig.contents('mount.log')}")
+    return process
 
 
 def tree(top):
@@ -136,6 +142,10 @@ class Plant(rig.Cluster):
     def healthy(self, node=1, limit=40):
         line = f"emberfs status --cluster {self.mount(node)}"
         rig.eventually(lambda: run(line)[0] == 0, limit) or must(line)
+
+    def back_up(self, path: str) -> dict[str, str]:
+        must(f"emberfs backup run {self.mount(1)}{path}")
+        return backups(path)[-1]
 
     def accept_loss(self, node, *paths):
         """Follows the runbook, until these directories can be listed again."""

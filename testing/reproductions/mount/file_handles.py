@@ -13,18 +13,12 @@ import os
 import struct
 from pathlib import Path
 
+from handles import LIBC, handle_of
 from rig import Dev, Enrolled, main, must, need
 
-LIBC = ctypes.CDLL(None, use_errno=True)
-AT_FDCWD, PR_SET_KEEPCAPS, CAP_DAC_READ_SEARCH = -100, 8, 2
+PR_SET_KEEPCAPS, CAP_DAC_READ_SEARCH = 8, 2
 FILES = ["top", "a/outer/x/file", "a/outer/x/inner/y/z/file"]
 DIRECTORIES = ["a/outer/x/inner/y/z", "a/outer/x/inner", "a/outer/x", "a/outer", "a", "a/second", "a/outer/x/inner/old/deep"]
-
-
-def handle_of(path: str) -> bytes:
-    handle = ctypes.create_string_buffer(struct.pack("Ii", 128, 0) + bytes(128))
-    need(LIBC.name_to_handle_at(AT_FDCWD, path.encode(), handle, ctypes.byref(ctypes.c_int()), 0) == 0, f"no handle for {path}")
-    return handle.raw
 
 
 def invented(node_id: int, generation: bytes) -> bytes:

@@ -2,7 +2,7 @@
 """NFS-Ganesha exports node 2's mount with the manual's settings, and libnfs keeps files and a directory open through it.
 
 Right: after the node and Ganesha have restarted, the client's old handles read and write the same files, and a removed
-file's gives ESTALE. This needs Debian's nfs-ganesha, nfs-ganesha-vfs and libnfs13. GANESHA_PLUGINS names their directory.
+file's gives ESTALE.
 """
 
 import ctypes
@@ -12,18 +12,9 @@ import signal
 from ctypes import byref, c_uint64, c_void_p
 from pathlib import Path
 
-from rig import WORK, Dev, main, must, need, run, spawn, until
+import ganesha
+from rig import Dev, main, must, need, spawn, until
 
-CONFIG = """
-NFS_CORE_PARAM {{ Protocols = 3; Enable_NLM = false; Enable_RQUOTA = false; Plugins_Dir = {plugins}; }}
-NFSv4 {{ Graceless = true; UseGetpwnam = true; RecoveryRoot = {work}; }}
-EXPORT {{
-    Export_Id = 1; Path = {mount}; Pseudo = /mail; Protocols = 3; Access_Type = RW; Squash = No_Root_Squash;
-    Attr_Expiration_Time = 0;
-    FSAL {{ Name = VFS; fsid_type = Major64; }}
-}}
-MDCACHE {{ Dir_Chunk = 0; }}
-"""
 FILES = ["top", "volume/home/new/mail", "volume/home/new/removed"]
 
 
@@ -31,21 +22,9 @@ def case() -> tuple[bool, str]:
     cluster, nfs = Dev(), ctypes.CDLL("libnfs.so.13")
     one, two = cluster.mount(1), cluster.mount(2)
     cluster.volume("volume")
-    must(f"mount -t tmpfs run /run && mkdir -p /run/rpcbind {one}/volume/home/new")
-    plugins = os.environ.get("GANESHA_PLUGINS", "/usr/lib/x86_64-linux-gnu/ganesha")
-    Path("ganesha.conf").write_text(CONFIG.format(plugins=plugins, work=WORK, mount=two))
-    # The packages may only have been unpacked.
-    must("id _rpc || { (cat /etc/passwd; echo _rpc:x:4242:4242::/:/bin/false) >passwd && mount --bind passwd /etc/passwd; }")
-    spawn("rpcbind -f", "rpcbind")
-    until("rpcbind", lambda: run("rpcinfo -p 127.0.0.1")[0] == 0, 8)
-
-    def start_ganesha():
-        process = spawn(f"ganesha.nfsd -F -f {WORK}/ganesha.conf -L {WORK}/nfsd.log -p {WORK}/ganesha.pid", "ganesha")
-        until("the export", lambda: run(f"nfs-ls nfs://127.0.0.1{two}", limit=5)[0] == 0 or process.poll() is not None, 15)
-        need(process.poll() is None, "Ganesha has ended")
-        return process
-
-    ganesha = start_ganesha()
+    os.makedirs(f"{one}/volume/home/new")
+    ganesha.prepare(two)
+    server = ganesha.start(two)
     nfs.nfs_init_context.restype = c_void_p
     client = c_void_p(nfs.nfs_init_context())
     nfs.nfs_set_autoreconnect(client, -1)
@@ -56,7 +35,7 @@ def case() -> tuple[bool, str]:
         need(nfs.nfs_pwrite(client, file, c_uint64(0), c_uint64(len(name)), name.encode()) == len(name), "no write")
         need(nfs.nfs_fsync(client, file) == 0, "no commit")
 
-    ganesha.kill(), ganesha.wait()
+    server.kill(), server.wait()
     device = os.stat(two).st_dev
     must(f"cd {one}/volume && mv home moved && rm moved/new/removed && echo other >moved/new/removed")
     # A mount gets the lowest free device number, so after a reboot it can have another.
@@ -66,7 +45,7 @@ def case() -> tuple[bool, str]:
     spawn(f"emberfs node --config {cluster.config(2)}", "node2")
     until("node 2", lambda: cluster.is_healthy(2))
     need(os.stat(two).st_dev != device, "the mount has its old device number")
-    start_ganesha()
+    ganesha.start(two)
 
     def read(file: c_void_p) -> str:
         buffer = ctypes.create_string_buffer(100)
@@ -81,4 +60,4 @@ def case() -> tuple[bool, str]:
     return found == [*FILES[:2], "ESTALE", 6, 0, "VOLUME/home/new/mail"], f"after the restart: {found}"
 
 
-main(case, "ganesha.nfsd nfs-ls rpcbind rpcinfo")
+main(case, ganesha.TOOLS)

@@ -12,7 +12,7 @@ from servers import Ext4
 class Wire:
     """Delays a node's link, in both directions."""
 
-    def __init__(self, n):
+    def __init__(self, n, bridge="br0"):
         if not os.path.exists("wire"):
             must(f"cc -O2 -o wire {Path(__file__).with_name('wire.c')}")
         self.child = subprocess.Popen(
@@ -20,7 +20,7 @@ class Wire:
         )
         self.child.stdout.readline()
         must(
-            f"ip link add w{n} up type bridge && ip link set a{n} master w{n} up && ip link set b{n} master br0 up && ip link set v{n} master w{n}"
+            f"ip link add w{n} up type bridge && ip link set a{n} master w{n} up && ip link set b{n} master {bridge} up && ip link set v{n} master w{n}"
         )
 
     def delay(self, ms):

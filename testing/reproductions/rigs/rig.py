@@ -156,6 +156,10 @@ def must(line, **options):
     return text
 
 
+def say(line: str, limit: float = 60) -> tuple[int, str]:
+    return run(line, limit=limit, show=True)
+
+
 def emberfs(*words: object, limit: float = 30) -> subprocess.CompletedProcess[str]:
     """Runs the command without a shell, and keeps its two outputs apart."""
     return subprocess.run([EMBERFS, *map(str, words)], capture_output=True, text=True, timeout=limit)
@@ -207,6 +211,11 @@ def first_result(attempt: Callable[[], Any], limit: float) -> Any:
 
 def eventually(test, limit):
     return bool(first_result(test, limit))
+
+
+def seconds_until(test: Callable[[], Any], limit: float) -> float | None:
+    began = time.monotonic()
+    return round(time.monotonic() - began, 1) if eventually(test, limit) else None
 
 
 def until(what, test, limit=40):
@@ -422,8 +431,8 @@ class Enrolled(Cluster):
         return eventually(lambda: all(os.path.ismount(self.mount(n)) and self.is_healthy(n) for n in nodes), 30)
 
 
-def start_etcd(program, scheme, options="", client=""):
-    url, peer = f"{scheme}://127.0.0.1:2379", "http://127.0.0.1:2380"
+def start_etcd(program, scheme, options="", client="", host="127.0.0.1"):
+    url, peer = f"{scheme}://{host}:2379", "http://127.0.0.1:2380"
     process = spawn(
         f"{program} --data-dir etcd --listen-client-urls {url} --advertise-client-urls {url} {options} "
         f"--listen-peer-urls {peer} --initial-advertise-peer-urls {peer} --initial-cluster default={peer}",

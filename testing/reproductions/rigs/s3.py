@@ -22,6 +22,7 @@ class Store(http.server.ThreadingHTTPServer):
         self.honours_conditions = True
         self.write_lock = threading.Lock()
         self.intercept = lambda method, key, query: None  # May return the status and body to answer with.
+        self.screen = lambda method, headers: None  # Likewise.
         os.environ.update(
             AWS_ACCESS_KEY_ID="test",
             AWS_SECRET_ACCESS_KEY="test",
@@ -80,7 +81,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         url, objects = urllib.parse.urlsplit(self.path), self.server.objects
         key, query = urllib.parse.unquote(url.path)[len("/bucket/") :], dict(urllib.parse.parse_qsl(url.query, True))
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        if answer := self.server.intercept(self.command, key, query):
+        if answer := self.server.screen(self.command, self.headers) or self.server.intercept(self.command, key, query):
             self.reply(*answer)
         elif self.command == "PUT":
             self.store(key, body)

@@ -10,7 +10,7 @@ from rig import WORK, must, run, until
 
 
 class Machines(rig.Enrolled):
-    def __init__(self, count=3, trusted=True, disk_mb=1200, journal_mb=64, cache_mb=64, settings=""):
+    def __init__(self, count=3, trusted=True, disk_mb=1200, journal_mb=64, cache_mb=64, settings="", make_disk=None):
         self.nodes, self.supervisor, self.disk_mb = list(range(1, count + 1)), {}, disk_mb
         must(
             "mount -t tmpfs run /run && ip link add hub type bridge && ip addr add 10.9.0.254/24 dev hub && ip link set hub up"
@@ -19,8 +19,9 @@ class Machines(rig.Enrolled):
             must(
                 f"ip netns add n{n} && ip link add v{n} type veth peer name eth0 netns n{n} && ip link set v{n} master hub up && "
                 f"ip -n n{n} addr add 10.9.0.{n}/24 dev eth0 && ip -n n{n} link set eth0 up && ip -n n{n} link set lo up && "
-                f"mkdir disk{n} && mount -t tmpfs -o size={disk_mb}m,mode=755 disk disk{n}"
+                f"mkdir disk{n}"
             )
+            make_disk(f"disk{n}") if make_disk else must(f"mount -t tmpfs -o size={disk_mb}m,mode=755 disk disk{n}")
         url, peer = "http://10.9.0.254:2379", "http://127.0.0.1:2380"
         rig.spawn(
             f"etcd --data-dir etcd --listen-client-urls {url} --advertise-client-urls {url} --listen-peer-urls {peer} "
@@ -42,6 +43,9 @@ class Machines(rig.Enrolled):
 
     def inside(self, n):
         return f"nsenter --net=/run/netns/n{n}"
+
+    def must(self, n: int, line: str) -> str:
+        return must(f"{self.inside(n)} {line}")
 
     def boot(self, n):
         self.supervisor[n] = subprocess.Popen(
