@@ -829,6 +829,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [SY6, SY7 and SY9. Removed volumes stopped a standby and its promotion](bugs/sy6-volumes-that-stop-a-promotion.md)
 - [SY2, SY3 and SR5. A promotion finished a drill, forgot holds, and passed over empty volumes](bugs/sy2-promotion-finishes-a-drill.md)
 - [SY4 and KN23. Erased mail stayed in a standby](bugs/sy4-erased-mail-stays-in-a-standby.md)
+- [SA1 to SA8. A standby's erasures trusted a file's date, and `--discard` did not wait for a backup](bugs/sa1-erasures-trust-a-date.md)
 - [SY5. A lock file that was held during `follow` never ended](bugs/sy5-lock-file-outlives-a-drill.md)
 - [PC4. A second `follow` did not reach running followers](bugs/pc4-followers-keep-the-old-store.md)
 - [`backup run --quick` read the whole index](bugs/backup-run-scans-the-index.md)

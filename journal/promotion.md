@@ -35,3 +35,8 @@ That also covers a promotion that release 0.6 began. It cannot exclude a second 
 ## Cost
 
 One more round of the followers, which is a plan for each volume.
+
+## Attack
+
+An independent check killed 12 drills, 12 `follow --discard` and up to 30 promotions in a row, at rising or random delays, with six volumes. It did the same at version 5, with two nodes of release 0.6.
+Both standbys ended with 180 of 180 messages. The state machine held. [What it found](bugs/sa1-erasures-trust-a-date.md) was around it.

@@ -13,3 +13,7 @@ A volume without a backup also kept a drill's files after `follow --discard`. It
 ## Test
 
 Cases SY6, SY7 and SY9, and `follow_no_backup`.
+
+## Attack
+
+An independent check saw the three cases fail without the fixes. Emptying a volume without a backup [went too far](sa1-erasures-trust-a-date.md) with a new repository.

@@ -32,7 +32,8 @@ class Regions:
     """`top` is a mount of the first cluster, and `far` one of the standby."""
 
     def __init__(self) -> None:
-        self.first, self.standby = rig.Enrolled(), rig.Dev(journal_mb=16)
+        options = "--unfinalized" if rig.VARIANT == "unfinalized" else ""
+        self.first, self.standby = rig.Enrolled(), rig.Dev(options, journal_mb=16)
         for node in 1, 2, 3:
             self.first.enroll(node)
         rig.need(self.first.start(1, 2, 3), "the first cluster did not start")
@@ -47,13 +48,13 @@ class Regions:
     def follow(self, options: str = "") -> None:
         must(f"emberfs standby follow {self.far} {self.repo} {options}")
 
-    def await_backups(self, backups: dict[str, str]) -> None:
+    def await_backups(self, backups: dict[str, str], limit: int = 90) -> None:
         def has_all() -> bool:
             code, text = run(f"emberfs standby status --json {self.far} 2>/dev/null")
             rows = json.loads(text)["volumes"] if code == 0 else []
             return backups.items() <= {it["path"]: it["backup"] for it in rows if it["whole"]}.items()
 
-        until("the standby", has_all, 90)
+        until("the standby", has_all, limit)
 
     def begin(self) -> None:
         backups = self.back_up()
@@ -224,6 +225,127 @@ def moved(it: Regions) -> tuple[bool, str]:
     return code == 0 and got == len(mail), f"`promote` exits with {code}, with {got} of {len(mail)} messages"
 
 
+def dated(it: Regions) -> tuple[bool, str]:
+    """SA1, SA2. Homes are erased and used again, and mail has other dates than that of its delivery. The way back sets
+    aside all that the promoted cluster lacks, on either cluster, until it is erased anew. The control dates no mail."""
+
+    def deliver_dated(home: str, days: int) -> Mail:
+        mail = deliver(f"{it.top}/mail/{home}", 3, os.urandom(4).hex())
+        for name in mail if not CONTROL else []:
+            os.utime(f"{it.top}/mail/{home}/{name}", (time.time() + days * 86400,) * 2)
+        return mail
+
+    def switch(options: str = "") -> None:
+        rig.need(it.promote(options) == 0, "`promote` has failed")
+        it.top, it.far = it.far, it.top
+
+    def erase(home: str) -> None:
+        must(f"emberfs erase --yes {it.top}/mail/{home} {it.repo}")
+
+    it.first.volume("mail")
+    must(f"emberfs volume set {it.top}/mail --keep-deleted '30 days'")
+    deliver_dated("ada", 0), deliver_dated("eve", 0)
+    it.back_up()
+    erase("ada")
+    it.begin()
+    kept, gone = deliver_dated("ada", -1), deliver_dated("eve", 0)
+    later = deliver_dated("bob", 1)
+    switch()
+    erase("eve")
+    deliver_dated("ada", 0), deliver_dated("eve", 0)
+    it.begin()
+    deliver_dated("bob", 0)
+    erase("bob")
+    it.await_backups(it.back_up())
+    got, left = found_below(it.far, kept), found_below(it.far, gone | later)
+    second = deliver_dated("ada", -1)
+    switch()
+    it.begin()
+    got += found_below(it.far, second)
+    return (got, left) == (6, 0), f"{got} of 6 messages have been set aside, and {left} erased ones are left"
+
+
+def unsaved(it: Regions) -> tuple[bool, str]:
+    """SA3. The standby is given a new repository with `--discard`. That is refused until it has each volume's first
+    backup, and the mail stays. In the control it has them at once."""
+    it.first.volume("mail")
+    mail = deliver(f"{it.top}/mail/ada", 5)
+    it.begin()
+    it.repo = f"--repo {WORK}/new --key-file {WORK}/new-key"
+    must(f"emberfs backup init {it.repo}")
+    for _ in [] if CONTROL else ["no backup", "only the root's"]:
+        if "no backup of /" not in run(f"emberfs standby follow {it.far} {it.repo} --discard", show=True)[1]:
+            return False, "`follow --discard` has not refused"
+        it.back_up("")
+    backups = it.back_up()
+    it.follow("--discard")
+    it.await_backups(backups)
+    got = found_below(it.far, mail)
+    return got == len(mail), f"the standby has {got} of {len(mail)} messages"
+
+
+def marks(it: Regions) -> tuple[bool, str]:
+    """SA4. Since the last backups, one volume has got a hold and another has lost one. After `--as-is` only the second
+    can be destroyed. The control backs them up once more."""
+    it.first.volume("one", "two")
+    for home in "one/ada", "one/eve", "two/bob", "two/eve":
+        deliver(f"{it.top}/{home}", 1)
+    must(f"emberfs hold add {it.top}/two/bob {it.repo}")
+    it.begin()
+    must(f"emberfs hold add {it.top}/one/ada {it.repo} && emberfs hold remove {it.top}/two/bob {it.repo}")
+    # This spares the wait for the followers' next round.
+    must(f"emberfs erase --yes {it.top}/one/eve {it.top}/two/eve {it.repo}")
+    until("the erasures", lambda: not any(os.path.exists(f"{it.far}/{name}/eve") for name in ("one", "two")), 90)
+    if CONTROL:
+        it.await_backups(it.back_up())
+    rig.need(it.promote("--as-is") == 0, "`promote` has failed")
+    said = [run(f"emberfs erase --yes --skip-backup {it.far}/{home}", show=True)[1] for home in ("one/ada", "two/bob")]
+    refusals = ["is held" in text for text in said]
+    return refusals == [True, False], f"refused for the new hold: {refusals[0]}; for the old one: {refusals[1]}"
+
+
+def unfinalized(it: Regions) -> tuple[bool, str]:
+    """SA5. At version 5 too, a hold refuses `follow --discard` after `--as-is`, and not after a drill. The control
+    finalizes the standby."""
+    if CONTROL:
+        must(f"emberfs finalize {it.far}")
+    deliver(f"{it.top}/ada", 1)
+    it.begin()
+    must(f"emberfs hold add {it.top}/ada {it.repo}")
+    refusals = []
+    for kind in "--drill", "--as-is":
+        rig.need(it.promote(kind) == 0, "`promote` has failed")
+        refusals.append("is held" in run(f"emberfs standby follow {it.far} --discard {it.repo}", show=True)[1])
+    return refusals == [False, True], f"refused after a drill: {refusals[0]}; after --as-is: {refusals[1]}"
+
+
+def opened(it: Regions) -> tuple[bool, str]:
+    """SA6, SA7. A message in the standby's trash is open while the first cluster erases it. Once it is closed, it does
+    not come back with `undelete`, and for `open-bytes` the trash no longer has it. The control closes it first."""
+    it.first.volume("mail")
+    must(f"emberfs volume set {it.top}/mail --keep-deleted '30 days'")
+    mail = deliver(f"{it.top}/mail/ada", 1)
+    it.begin()
+    rig.need(it.promote("--drill") == 0, "the drill has failed")
+    with open(f"{it.far}/mail/ada/m0", "rb") as file:
+        os.remove(file.name)
+        if CONTROL:
+            file.close()
+        must(f"emberfs erase --yes {it.top}/mail/ada/m0 {it.repo}")
+        backups = it.back_up()
+        it.follow("--set-aside")
+        # The follower may wait for the file before and after it compares.
+        it.await_backups(backups, 180)
+    rig.need(it.promote() == 0, "`promote` has failed")
+    if rig.VARIANT == "open-bytes":
+        left = json.loads(must(f"emberfs volume set {it.far}/mail --json --keep-deleted '30 days'"))["trash"]["bytes"]
+        return left == 0, f"the trash has {left} bytes"
+    run(f"emberfs undelete {it.far}/mail --since '1 day ago'", show=True)
+    left = found_below(it.far, mail)
+    return left == 0, f"{left} erased messages have come back"
+
+
 VARIANTS = {"erased": erased, "down": down, "split": split, "discarded": discarded}
 VARIANTS |= {"held": held, "held-as-is": held, "discard": leftovers, "set-aside": leftovers, "stale": moved, "dead": moved}
+VARIANTS |= {"dated": dated, "unsaved": unsaved, "marks": marks, "unfinalized": unfinalized, "open": opened, "open-bytes": opened}
 rig.main(lambda: VARIANTS[rig.VARIANT](Regions()), "etcd etcdctl", limit=400)

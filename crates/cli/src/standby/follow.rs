@@ -2,13 +2,14 @@
 //!
 //! It makes every volume read-only, and only then gives the root volume the key, without which no follower begins.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use emberfs_admin::standby::{Notes, PromotionKind};
 use emberfs_backup::follow::{Applied, Stage, first_file};
-use emberfs_backup::{Error, Repository};
+use emberfs_backup::{Error, Repository, RestorePlan};
 use emberfs_types::{AdminOp, FileId, Placement, VolumeId};
 
 use super::entry::{Entry, for_each, persist};
@@ -93,9 +94,14 @@ impl Follow {
             Ok(()) | Err(Error::OtherOwner) => {}
             Err(error) => return Err(error.into()),
         }
-        let is_as_is = entries[0].notes.promotion.is_some_and(|it| it.kind == PromotionKind::AsIs);
+        // Version 5 stores no promotion, but every other kind leaves its order.
+        let Notes { promotion, order, repo_id, .. } = &entries[0].notes;
+        let is_as_is = promotion.map_or(order.is_none(), |it| it.kind == PromotionKind::AsIs);
         let (discarded, others): (Vec<_>, Vec<_>) =
             volumes.iter().zip(&entries).partition(|it| self.discards(it.0, top));
+        if *repo_id != repository.id() {
+            expect_replacements(cluster, repository, &discarded)?;
+        }
         for (volume, Entry { is_on, notes, .. }) in discarded {
             // Only a drill's files are known to be nobody's mail.
             let may_have_mail = match is_on {
@@ -174,6 +180,37 @@ impl Follow {
         }
         Ok(())
     }
+}
+
+/// Fails if a volume would be emptied only because a new repository has yet to get its first backup.
+fn expect_replacements(
+    cluster: &Cluster,
+    repository: &Repository,
+    volumes: &[(&Placement, &Entry)],
+) -> Result<()> {
+    if volumes.is_empty() {
+        return Ok(());
+    }
+    let plan = repository.plan_standby("/", None)?;
+    let saved = plan.iter().flat_map(RestorePlan::backups).map(|it| Path::new(&it.origin.path));
+    let (saved, named) = (saved.collect::<BTreeSet<_>>(), plan.as_ref().map(RestorePlan::volumes));
+    for &(volume, entry) in volumes {
+        let top = Path::new(&volume.path);
+        let is_removed =
+            top != Path::new("/") && named.as_ref().is_some_and(|it| !it.contains(top));
+        // Some clusters back up only the volumes inside it.
+        let is_only_a_way =
+            entry.notes.backup().is_none() && saved.iter().any(|it| it.starts_with(top));
+        ensure!(
+            saved.contains(top)
+                || is_removed
+                || is_only_a_way
+                || some_file(cluster, volume)?.is_none(),
+            "that repository has no backup of {} yet, so --discard would leave it empty. Wait for one, or give --set-aside",
+            volume.path
+        );
+    }
+    Ok(())
 }
 
 /// The first change to the root volume's entry. Neither a follower nor a promotion goes on without the key.

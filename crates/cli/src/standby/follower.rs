@@ -11,10 +11,10 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use emberfs_admin::standby::{Notes, Order};
 use emberfs_backup::follow::{self, Applied, Erasures, Follower};
-use emberfs_backup::{Access, BackupId, Error, Repository, VolumeSettings};
+use emberfs_backup::{Access, BackupId, Error, Holds, Repository, VolumeSettings};
 use emberfs_types::{
-    AdminOp, Epoch, FileId, JunctionStage, Ownership, Placement, StandbyOp, TrashMark, TrashOp,
-    Version, VolumeId, erasure_tag,
+    AdminOp, Epoch, FileId, JunctionStage, Ownership, Placement, StandbyOp, TrashOp, Version,
+    VolumeId, erasure_tag,
 };
 use rustix::process::{Signal, set_parent_process_death_signal};
 
@@ -155,6 +155,12 @@ impl Session<'_> {
 
     fn round(&mut self, follower: &Follower<'_>, order: Option<Order>) -> Result<()> {
         self.finish_removal()?;
+        if let Err(error) = self.follow_holds(follower) {
+            eprintln!(
+                "the trash cannot be told whether it is held: {}",
+                safe(format!("{error:#}"))
+            );
+        }
         if order.is_some() {
             // It adopts any volume that has never followed, although there may be no backup to apply.
             follow::Cluster::inner_volumes(self)?;
@@ -167,6 +173,22 @@ impl Session<'_> {
             }
         };
         self.update(finish).map(drop)
+    }
+
+    /// Sets or releases the volume's mark of a hold. A promotion that lacks the repository has only that.
+    fn follow_holds(&self, follower: &Follower<'_>) -> Result<()> {
+        let ask = |op| undelete::ask(self.cluster, self.placement.volume, op);
+        // Its own mail may be held by another repository.
+        if self.notes.applied.keeps_files && ask(TrashOp::Report)?.is_some_and(|it| it.is_held()) {
+            return Ok(());
+        }
+        let top = Path::new(&self.placement.path);
+        let concerns = |holds: &Holds| {
+            let inner = || self.volumes_below(Path::new("")).unwrap_or_default();
+            holds.around(top).next().is_some()
+                && holds.reach_into(top, inner().iter().map(|it| Path::new(&it.path)))
+        };
+        follower.repository.update_hold_mark(follower.version, concerns, ask).map(drop)
     }
 
     /// Changes the volume's entry, unless this follower has been replaced.
@@ -371,10 +393,6 @@ impl follow::Cluster for Session<'_> {
         let retain =
             undelete::ask(self.cluster, self.placement.volume, TrashOp::Retain(retention_s));
         retain.map(drop).map_err(refused)
-    }
-
-    fn hold(&mut self) -> Result<(), Error> {
-        self.administer(AdminOp::Trash(TrashOp::AwaitBackup(TrashMark::HOLD))).map_err(refused)
     }
 
     fn erase_leftovers(&mut self, erasures: &Erasures<'_>) -> Result<(), Error> {

@@ -1,9 +1,12 @@
 //! What a standby's volume keeps from when it was writable: its trash, and the files that have been set aside.
 //!
-//! No backup describes those, so erasures must reach them separately. They cover what was removed or last written
+//! No backup describes those, so erasures must reach them separately. They cover what was removed or last changed
 //! before them, and nothing that has come to the same path since.
+//!
+//! Mail software gives a message any modification time, so that alone shows nothing. But setting a file aside renews
+//! its change time. So the former counts too, for an erasure that the volume has not met while it was writable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
@@ -15,7 +18,7 @@ use anyhow::{Context, Result, bail};
 use emberfs_backup::SET_ASIDE;
 use emberfs_backup::follow::Erasures;
 use emberfs_types::{
-    Errno, FileId, InodeId, Placement, Removal, Timestamp, Trash, TrashOp, VolumeId,
+    AdminOp, Errno, FileId, InodeId, Placement, Removal, Timestamp, Trash, TrashOp, VolumeId,
 };
 
 use crate::cluster::Cluster;
@@ -46,7 +49,7 @@ fn is_set_aside(name: &OsStr) -> bool {
 pub fn discard_new_trash(cluster: &Cluster, volume: VolumeId) -> Result<()> {
     let (trash, removals) = read_trash(cluster, volume)?;
     let new = removals.iter().filter(|it| it.time >= trash.complete_since && !trash.is_held());
-    discard(cluster, volume, &trash, &new.map(|it| it.inode).collect::<Vec<_>>())
+    discard(cluster, volume, &trash, new).map(drop)
 }
 
 /// Destroys what these erasures cover. Only the volume's follower can. Unless the volume `keeps_files`,
@@ -61,6 +64,8 @@ pub fn erase(
     if removals.is_empty() && !keeps_files {
         return Ok(());
     }
+    // Its trash is no older than its promotion, which came after it had applied the erasures until then.
+    let met_until = erasures.last_own(*volume)?.max(Some(trash.complete_since));
     let mut by_directory = BTreeMap::<_, Vec<_>>::new();
     for removal in removals {
         by_directory.entry(removal.dir).or_default().push(removal);
@@ -68,9 +73,10 @@ pub fn erase(
     let (mut in_trash, mut files, mut directories) = (Vec::new(), Vec::new(), Vec::new());
     let mut waiting = vec![(PathBuf::from(top), InodeId::ROOT, Place::Live(cluster.path(top)))];
     while let Some((path, inode, place)) = waiting.pop() {
-        for Removal { inode, name, time, .. } in by_directory.remove(&inode).unwrap_or_default() {
-            let path = path.join(OsStr::from_bytes(name.as_bytes()));
-            in_trash.extend((erasures.last_of(&path) >= Some(time)).then_some(inode));
+        for removal in by_directory.remove(&inode).unwrap_or_default() {
+            let (path, inode) =
+                (path.join(OsStr::from_bytes(removal.name.as_bytes())), removal.inode);
+            in_trash.extend((erasures.last_of(&path) >= Some(removal.time)).then_some(removal));
             waiting.extend(erasures.concern(&path).then_some((path, inode, Place::Trash)));
         }
         let (Place::Live(dir) | Place::SetAside(dir)) = &place else { continue };
@@ -102,9 +108,12 @@ pub fn erase(
                 ));
             } else if erased.is_some() {
                 let found = entry.metadata()?;
-                let written =
-                    Timestamp { seconds: found.mtime(), nanos: found.mtime_nsec().try_into()? };
-                files.extend((erased >= Some(written)).then(|| entry.path()));
+                let is_before = |seconds, nanos: i64| {
+                    anyhow::Ok(erased >= Some(Timestamp { seconds, nanos: nanos.try_into()? }))
+                };
+                let is_covered = is_before(found.ctime(), found.ctime_nsec())?
+                    || (erased > met_until && is_before(found.mtime(), found.mtime_nsec())?);
+                files.extend(is_covered.then(|| entry.path()));
             }
         }
     }
@@ -115,7 +124,12 @@ pub fn erase(
             _ => outcome.with_context(|| safe(path)),
         };
     files.iter().try_for_each(|it| remove(it, fs::remove_file(it)))?;
-    discard(cluster, *volume, &trash, &in_trash)?;
+    let open = discard(cluster, *volume, &trash, in_trash.iter())?;
+    // `undelete` leaves out a name that has such a record.
+    for removal in in_trash.iter().filter(|it| open.contains(&it.inode)) {
+        let record = AdminOp::Trash(TrashOp::RecordErasure(removal.erasure_tag()));
+        cluster.administer(FileId::root_of(*volume), record)??;
+    }
     directories.iter().rev().try_for_each(|it| remove(it, fs::remove_dir(it)))
 }
 
@@ -124,37 +138,34 @@ fn read_trash(cluster: &Cluster, volume: VolumeId) -> Result<(Trash, Vec<Removal
     Ok((trash, undelete::read_log(cluster, volume, &trash)?))
 }
 
-/// A file stays if it has another name, or stays open.
-fn discard(
+/// A file stays if it has another name, or stays open. Returns the open ones.
+fn discard<'a>(
     cluster: &Cluster,
     volume: VolumeId,
     &Trash { tail, .. }: &Trash,
-    files: &[InodeId],
-) -> Result<()> {
-    let mut calls: Vec<_> = files
-        .iter()
-        .map(|&inode| (InodeId::ROOT, TrashOp::DiscardBefore { inode, tail }))
-        .collect();
-    let began = Instant::now();
+    removals: impl Iterator<Item = &'a Removal>,
+) -> Result<BTreeSet<InodeId>> {
+    let (mut files, began) = (removals.map(|it| it.inode).collect::<Vec<_>>(), Instant::now());
     loop {
-        let mut open = Vec::new();
-        for (&call, answer) in calls.iter().zip(cluster.administer_trash(volume, &calls)?) {
+        let call = |&inode| (InodeId::ROOT, TrashOp::DiscardBefore { inode, tail });
+        let (calls, mut open) = (files.iter().map(call).collect::<Vec<_>>(), Vec::new());
+        for (&file, answer) in files.iter().zip(cluster.administer_trash(volume, &calls)?) {
             match answer {
                 Ok(_) | Err(Errno::EMLINK) => {}
-                Err(Errno::EBUSY) => open.push(call),
+                Err(Errno::EBUSY) => open.push(file),
                 Err(errno) => bail!("the trash cannot let go of a file ({errno}); try again"),
             }
         }
         if open.is_empty() {
-            return Ok(());
+            return Ok(BTreeSet::new());
         } else if began.elapsed() > CLOSE_TIMEOUT {
             eprintln!(
                 "Warning: {} files stay in the trash of volume {volume}, since they are open.",
                 open.len()
             );
-            return Ok(());
+            return Ok(open.into_iter().collect());
         }
-        calls = open;
+        files = open;
         thread::sleep(POLL);
     }
 }

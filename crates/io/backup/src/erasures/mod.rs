@@ -390,6 +390,20 @@ impl VolumeStore<'_> {
         Ok(self.erasures()?.into_iter().map(|it| (it.prefix, it.time)).collect())
     }
 
+    /// The time of the last record that this volume of this cluster has made.
+    pub(crate) fn last_erasure_by(
+        &self,
+        cluster: &str,
+        volume: VolumeId,
+    ) -> Result<Option<Timestamp>> {
+        let (records, own) = (self.erasures()?, self.repository.origin(cluster, volume));
+        let made = records.iter().filter(|it| it.origin == own);
+        let extensions: BTreeSet<_> =
+            made.map(|it| it.origin_of_extension(self.repository)).collect();
+        let is_own = |it: &&Record| it.origin == own || extensions.contains(&it.origin);
+        Ok(records.iter().filter(is_own).map(|it| it.time).max())
+    }
+
     fn erasures_kind(&self) -> String {
         format!("erasures{}", self.prefix)
     }

@@ -26,7 +26,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use chrono::{DateTime, Utc};
-use emberfs_types::{InodeId, Ownership, TrashMark, Version};
+use emberfs_types::{InodeId, Ownership, Version};
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
@@ -127,8 +127,6 @@ pub trait Cluster {
     fn note_erasures(&mut self, paths: &[PathBuf]) -> Result<()>;
     /// Destroys what these cover in the trash, and among the files that have been set aside.
     fn erase_leftovers(&mut self, erasures: &Erasures<'_>) -> Result<()>;
-    /// Marks the volume as held. A promotion that lacks the repository cannot find that out.
-    fn hold(&mut self) -> Result<()>;
     /// Gives the volume its quota and the retention of its trash.
     fn configure(&mut self, settings: VolumeSettings) -> Result<()>;
     /// Is told why a step by the difference has failed, so that every file will be compared.
@@ -500,12 +498,6 @@ impl Step<'_> {
         }
         if let Some(settings) = backup.and_then(|(it, _)| it.addenda.settings) {
             self.cluster.configure(settings)?;
-        }
-        if backup
-            .and_then(|it| it.0.addenda.trash.as_ref()?.mark)
-            .is_some_and(|it| it.run == TrashMark::HOLD)
-        {
-            self.cluster.hold()?;
         }
         if to.erasures > self.applied.whole.map_or(0, |it| it.erasures) {
             self.cluster.note_erasures(erased)?;

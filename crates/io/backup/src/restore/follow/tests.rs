@@ -276,10 +276,6 @@ impl Cluster for Recorder {
         Ok(())
     }
 
-    fn hold(&mut self) -> Result<()> {
-        unreachable!("it has no trash")
-    }
-
     fn configure(&mut self, _: VolumeSettings) -> Result<()> {
         Ok(())
     }
