@@ -36,7 +36,7 @@ def case():
             smtplib.LMTP(place, 24, "mx", timeout=40).sendmail("bob@example.net", "ada@example.org", site3.letter("m"))
         except smtplib.SMTPRecipientsRefused as error:
             return WAY == "misnamed" and error.recipients["ada@example.org"][0] == 451, f"it was refused: {error.recipients}"
-        rig.need_hit(WAY == "misnamed" or rig.eventually(lambda: b"saved mail" in rig.contents("dovecot2.log"), 20), "not routed")
+        rig.need_hit(WAY == "misnamed" or rig.eventually(lambda: b" save: " in rig.contents("dovecot2.log"), 20), "not routed")
 
     client = site3.Imap(2, "ada")
     client.select("Work" if WAY == "lda" else "INBOX")
