@@ -10,8 +10,8 @@ The library wrote to descriptor 2, whatever that was.
 
 ## Fix
 
-It notes the file that the process has inherited there, or has put there with `dup2`, `dup3` or `freopen`, and writes only to that file. It also no longer waits for room in a full pipe.
-That costs one `statx` at each program's start.
+It notes the file that the process has inherited there, or has put there with `dup2`, `dup3` or `freopen`, and writes only to that file.
+That costs one `statx` at each program's start. We also polled for room in a full pipe, and took that out: cases DF2a and DF2b allow a dying debtor no such call.
 
 ## Test
 

@@ -7,7 +7,6 @@ use std::os::fd::RawFd;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::makedev;
 use rustix::process::{Signal, getpid, kill_process};
 use rustix::stdio::stderr;
@@ -39,15 +38,8 @@ pub(crate) fn fail_stop() -> ! {
 
 /// Says why the process must not go on, and kills it.
 pub(crate) fn kill(message: &[u8]) -> ! {
-    let has_room = || {
-        let mut wanted = [PollFd::from_borrowed_fd(stderr(), PollFlags::OUT)];
-        poll(&mut wanted, Some(&Timespec::default())).is_ok()
-            && wanted[0].revents() == PollFlags::OUT
-    };
     // Dovecot logs what its workers print.
-    if file_of_descriptor_2() == Some(STANDARD_ERROR.each_ref().map(|it| it.load(Relaxed)))
-        && has_room()
-    {
+    if file_of_descriptor_2() == Some(STANDARD_ERROR.each_ref().map(|it| it.load(Relaxed))) {
         _ = rustix::io::write(stderr(), message);
     }
     _ = kill_process(getpid(), Signal::KILL);
