@@ -671,6 +671,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [TH9. A new thin copy fetched all of its volume's contents](bugs/th9-thin-copy-fetches-everything.md)
 - [TH10. Thin copies were not seated under load](bugs/th10-small-chunks-starve-a-loan.md)
 - [TH11. Sound nodes were fenced when a thin copy won the election](bugs/th11-thin-winner-fences-sound-nodes.md)
+- [CR10. `node drain` succeeded while a thin copy was being filled in](bugs/cr10-drain-ends-during-a-fill-in.md)
 - [MA3. The manual's way to hand Postfix's mail to Dovecot bounced all of it](bugs/ma3-postfix-by-lmtp.md)
 - [EX1. Dovecot dropped a waiting `EXPUNGE` or `STORE`](bugs/ex1-expunge-is-dropped.md)
 - [NL1, NL5, NL6. The Cyrus example shared what must stay on one server](bugs/nl1-cyrus-shares-too-much.md)

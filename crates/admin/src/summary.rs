@@ -64,6 +64,9 @@ pub struct Summary {
     /// The volumes that it serves with a thin copy, and those seats. Version 5.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub thin_seats: Vec<(VolumeId, ThinSeat)>,
+    /// The volumes of which its copy or a replica lacks contents without a thin seat, as one does while it is filled in. Version 6.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unfilled: Vec<VolumeId>,
     /// The new copies that it is filling.
     pub rebuilds: Rebuilds,
     /// For each copy, the time of the last erasure whose contents have left the node's store. A status lacks it.
@@ -95,6 +98,12 @@ impl From<&Status> for Summary {
                 replicas.map(|it| it.node).chain((!is_sick && !copy.bare).then_some(status.node));
             (copy.volume, nodes.collect())
         };
+        // A new primary hears nothing of its condition from a copy that is being filled in.
+        let is_unfilled = |copy: &&VolumeStatus| {
+            copy.incomplete
+                || (copy.thin && copy.thin_seat.is_none())
+                || copy.replicas.iter().any(|it| it.is_unfilled)
+        };
         let replicas = own.volumes.iter().flat_map(|copy| &copy.replicas);
         let live = replicas.filter(|it| it.live).map(|it| it.node);
         Self {
@@ -121,6 +130,7 @@ impl From<&Status> for Summary {
                 .flat_map(|copy| copy.replicas.iter().map(|it| it.node).chain(copy.joining))
                 .collect(),
             thin_seats: served.clone().filter_map(|it| Some((it.volume, it.thin_seat?))).collect(),
+            unfilled: own.volumes.iter().filter(is_unfilled).map(|copy| copy.volume).collect(),
             accepted_losses: (served.clone())
                 .flat_map(|copy| copy.accepted_losses.iter().map(|&loss| (copy.volume, loss)))
                 .collect(),

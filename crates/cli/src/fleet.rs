@@ -247,15 +247,19 @@ impl Subject {
     }
 }
 
-/// Waits until no copy is on its way to the node, and those that have arrived have left again.
+/// Waits until no copy is on its way to the node, those that have arrived have left again, and full
+/// copies have the seats that it had lent.
 /// Fails if no primary will say that of some volume.
 fn follow_late_copies(cluster: &Cluster, node: NodeId, state: MemberState) -> Result<()> {
-    let (mut reported, mut unheard) = (None, BTreeMap::new());
+    let (mut reported, mut awaited, mut unheard) = (None, None, BTreeMap::new());
     loop {
         // A primary knows of a new copy before the map does, so it is asked first.
         let survey = Survey::take(&cluster.config, &cluster.members()?)?;
         let source = survey.answers().find(|it| it.1.replica_nodes.contains(&node)).map(|it| it.0);
         let mut owned = survey.thin_seats().into_iter().filter(|(_, seat)| seat.owner == node);
+        // A seat forgets its owner when its thin copy begins to be filled in, so any such seat may be this node's.
+        let volumes = cluster.volumes()?;
+        let unfilled = volumes.iter().find(|it| survey.is_unfilled(it));
         let held = held_by(cluster, node)?;
         let earlier = std::mem::take(&mut unheard);
         if !held.is_empty() {
@@ -268,13 +272,20 @@ fn follow_late_copies(cluster: &Cluster, node: NodeId, state: MemberState) -> Re
                 ));
             }
             thread::sleep(SURVEY_EVERY);
+        } else if let Some(Placement { volume, path, .. }) = unfilled {
+            if awaited.replace(*volume) != Some(*volume) {
+                print(&format!(
+                    "Waiting for a copy of {path} to be filled in, since it may replace node {node}'s."
+                ));
+            }
+            thread::sleep(SURVEY_EVERY);
         } else if let Some(source) = source {
             if reported.replace(source) != Some(source) {
                 print(&format!("Waiting for a copy that node {source} is making on node {node}."));
             }
             thread::sleep(SURVEY_EVERY);
         } else {
-            let (served, mut unserved) = (survey.served(), cluster.volumes()?);
+            let (served, mut unserved) = (survey.served(), volumes);
             unserved.retain(|it| !served.contains_key(&it.volume));
             // The peers refuse a forgotten node, so no copy reaches it.
             if unserved.is_empty() || state == MemberState::Forgotten {

@@ -9,7 +9,9 @@ use anyhow::{Context, Result};
 use emberfs_admin::summary::Summary;
 use emberfs_admin::{Config, load_tls};
 use emberfs_net::Querier;
-use emberfs_types::{ClusterId, Member, MemberState, NodeId, ThinSeat, VolumeId, VolumeSpace};
+use emberfs_types::{
+    ClusterId, Member, MemberState, NodeId, Placement, ThinSeat, VolumeId, VolumeSpace,
+};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::keys::Issuer;
@@ -105,6 +107,13 @@ impl Survey {
             summary.serves.iter().map(move |&(volume, space)| (volume, (node, space)))
         });
         by_node.flatten().collect()
+    }
+
+    /// Whether a volume is served while a copy with a full seat lacks contents.
+    pub fn is_unfilled(&self, Placement { volume, copies, .. }: &Placement) -> bool {
+        let members = || copies.iter().filter_map(|&node| self.of(node)?.as_ref().ok());
+        members().any(|it| it.unfilled.contains(volume))
+            && members().any(|it| it.serves.iter().any(|(served, _)| served == volume))
     }
 
     /// The seats that thin copies have, in the volumes whose primaries have answered.
