@@ -32,7 +32,7 @@ T votes and acknowledges like any member, so the rules for logs, elections and l
 7. **A copy that lacks more than its seat allows takes no records**, and imports everything again. That happens if a full seat gets a disk from a time when its copy was thin.
    It is also how a thin copy is *filled in*: the primary makes its seat a full one. Such an import resends everything, so it is withheld if it would put damage over any byte that the copy has.
    A damaged primary first asks a thin copy for patches, whether that is a member, a learner or a former member.
-8. **A thin copy never serves.** If its log is the longest it wins, ships its records and hands over. Every quorum has a full copy.
+8. **A thin copy never serves.** It [lets a full copy win](thin-copies-in-elections.md). As a last resort it wins, ships its records and hands over. Every quorum has a full copy.
 9. **Nothing is erased while a member is thin.** The change log is kept from the horizon, within its usual bound, so the owner returns by catching up. Beyond that bound the export walks the index, and still sends only what has changed.
 10. **The owner gets its seat back at once**, as soon as it has caught up. It may do so in the epoch in which it left, and so may T, since acknowledgements from an earlier stay carry lower round numbers.
 11. **A site does not confirm alone.** The seat names the full copy that shares T's site. Those two commit without the third only while that one is out of sync, or [straggles](#a-slow-survivor).

@@ -16,7 +16,7 @@ We did not go by the thin seat, since a copy that learns its membership from the
 
 ## What remains
 
-The successor does not know who led before the thin copy, so the dead node's locks pass on a lease term later. If the thin copy dies before its release, or two such epochs follow each other, leased writes are still refused and their writers fenced.
+A thin copy now wins [only as a last resort](../thin-copies-in-elections.md). Its successor then does not know who led before the thin copy, so the dead node's locks pass on a lease term later. If the thin copy dies before its release, or two such epochs follow each other, leased writes are still refused and their writers fenced.
 
 ## Test
 

@@ -280,6 +280,7 @@ impl VolumeCopy {
             Topic::Restarted(epoch) => self.handle_restarted(cx, from, epoch),
             Topic::Claimed(epoch) => self.handle_claimed(cx, epoch),
             Topic::LostRecords(after, records) => self.handle_lost_records(cx, after, records),
+            Topic::Relay(after, records) => self.handle_relay(cx, after, records),
             Topic::Membership(membership) => self.learn_membership(cx, &membership),
             Topic::Fetch(fetch) => self.handle_fetch(cx, from, &fetch, None),
             Topic::FetchFrom(mut fetch, point) => {

@@ -15,6 +15,7 @@
 //! | `commit::backpressure` | how much to slow writers | |
 //! | `election::heartbeat` | the volume lease | R7 |
 //! | `election::{pre_vote, vote}` | electing a primary, also after a restart | R12, R13 |
+//! | `election::thin` | keeping a thin copy from winning | R23 |
 //! | `election::handover` | a planned transfer of the primary's role | R8 |
 //! | `membership::replace` | replacing one copy with another | R8 |
 //! | `membership::versions` | staying safe when the map is restored from a backup | R12, R13 |

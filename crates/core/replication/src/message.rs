@@ -142,6 +142,8 @@ pub(crate) enum Topic {
     ReadWatermark(Epoch),
     /// The receiver's watermark, as read for that request. It came with version 6.
     Watermark(Epoch, StoredPositions),
+    /// Records that follow this position in its epoch, from a thin copy during a pre-vote. It came with version 6.
+    Relay(Position, Vec<Record>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

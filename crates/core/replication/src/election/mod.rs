@@ -14,4 +14,5 @@ pub(crate) mod heartbeat;
 pub(crate) mod incarnations;
 pub(crate) mod pre_vote;
 pub(crate) mod short_term;
+pub(crate) mod thin;
 pub(crate) mod vote;

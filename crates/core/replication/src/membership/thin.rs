@@ -7,7 +7,7 @@
 //! - Every copy has flushed as far as the horizon, and no new copy is seated below it. So a thin copy can read
 //!   back every write that it helps to confirm, and can bring any other copy up to date.
 //! - At most one member is thin, so every quorum has a full copy.
-//! - A thin copy never serves. If it wins an election, it ships its records and hands over.
+//! - A thin copy never serves. It [stands](crate::election::thin) only as a last resort, to ship its records and hand over.
 //! - A copy that lacks more than its seat allows takes no records until it has imported everything again.
 //! - No former member is erased while a member is thin (see [`super::decommission`]).
 //!

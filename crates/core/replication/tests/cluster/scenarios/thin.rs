@@ -31,7 +31,7 @@ fn await_seat(world: &mut World, leaving: NodeId, joining: NodeId) {
 }
 
 #[track_caller]
-fn lend(world: &mut World, leaving: NodeId, joining: NodeId) {
+pub fn lend(world: &mut World, leaving: NodeId, joining: NodeId) {
     ask_to_lend(world, leaving, joining).unwrap();
     await_seat(world, leaving, joining);
 }
@@ -43,7 +43,7 @@ fn replace(world: &mut World, leaving: NodeId, joining: NodeId) {
     await_seat(world, leaving, joining);
 }
 
-fn with_thin_copy() -> World {
+pub fn with_thin_copy() -> World {
     let mut world = running();
     world.crash(B);
     world.run(ms(1000));
