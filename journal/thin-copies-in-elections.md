@@ -28,6 +28,11 @@ And T could win again after its own handover. [The bugs](bugs/cr3-thin-copy-wins
 A relay is safe because an election's safety needs only two things of a log: it is a prefix of some primary's, and it loses no record that it has acknowledged. C acknowledges nothing to anybody for a relay.
 The models were not changed: that of thin copies takes an election as one step, and none has a relay. The cluster tests' oracle and the simulator run the code itself.
 
+## A storm on the way
+
+Seed 77 of the random cluster test then hung at version 5. A copy that was completing a damaged log kept dropping the record that it was given, and asked both peers again at once for each answer.
+It now asks at once only if its log has never been as long.
+
 ## The cost
 
 One message, `Relay`, in version 6. Before that version T stands whenever its log is the longest. A relay that fails delays the takeover by a second.

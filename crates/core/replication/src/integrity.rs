@@ -166,7 +166,7 @@ impl VolumeCopy {
             self.log.refill(record, &self.integrity, cx.now);
         }
         if self.log.last() != after {
-            self.takeover.note_mending(cx.now);
+            self.takeover.note_mending(cx.now, self.log.last());
         }
     }
 }

@@ -104,7 +104,7 @@ impl VolumeCopy {
                 break;
             }
             self.log.push(record, cx.now);
-            self.takeover.announce(cx.now);
+            self.takeover.note_mending(cx.now, next);
         }
     }
 }
