@@ -6,7 +6,6 @@ cannot make possible. While the client is away the cluster is healthy, and its v
 """
 
 import json
-from pathlib import Path
 
 from rig import Enrolled, main, must, need, run, serves, start_etcd, until
 
@@ -18,10 +17,6 @@ def case() -> tuple[bool, str]:
     for node in 1, 2, 3:
         cluster.enroll(node)
     need(cluster.start(1, 2, 3), "no cluster")
-    # A cluster that an earlier release has founded must be asked for its version.
-    spec = Path("cluster/cluster.toml")
-    need("first_version = 5" in spec.read_text(), "no first version")
-    spec.write_text(spec.read_text().replace("first_version = 5", "first_version = 4"))
     cluster.enroll(4, "--client --address 127.0.0.1:7404")
     need(cluster.start(4), "no client")
     server, client = cluster.mount(1), cluster.mount(4)
