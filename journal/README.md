@@ -543,6 +543,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [BU10, SY8, SY3b. A command that destroys could miss a hold](bugs/bu10-sy8-missed-holds.md)
 - [KN6. `prune` on a machine without a node ignored the repository's owner](bugs/kn6-prune-without-a-node.md)
 - [KN7. A rename or a full disk defeated a hold](bugs/kn7-renamed-holds.md)
+- [HA1. This release ignored a hold that 0.6 had added again](bugs/ha1-hold-added-again-by-0-6.md)
+- [HA2. Under a hold, full disks stayed full](bugs/ha2-hold-on-full-disks.md)
 - [KN9. Two commands left out mail and succeeded](bugs/kn9-mail-left-out.md)
 - [BU2. Erased mail returned from a set-aside directory that had been deleted](bugs/bu2-erased-copies.md)
 - [BU3, BU4, BU9. `backup mount` showed what it should not](bugs/bu3-bu4-bu9-backup-mount.md)

@@ -33,3 +33,10 @@ The records need no protocol version. They hold the type that the list has, 0.6 
 ## The cost
 
 Each read of the holds takes a listing and one or two more reads. A removed hold leaves two small objects for good.
+
+## Attack
+
+An independent check had this release and the real 0.6 share a repository, in a directory and in S3, and a cluster at version 5.
+Each listed the other's holds, refused `erase` and `volume remove` for them, and kept their backups. But this release [could ignore a hold that 0.6 had added again](bugs/ha1-hold-added-again-by-0-6.md), which has been fixed.
+
+A removal by 0.6 leaves this release's record in force, and the next change puts the hold back in the list. That errs on the safe side, and the changelog says so. A lost write of the list looks the same, so it cannot count as a removal.

@@ -8,3 +8,8 @@ Such an error is not repeated, since a wrong endpoint gives it too.
 A directory whose file system is unmounted lacks every object. So a repository has no holds only if its `config` can still be read.
 
 The tests are `only_the_store_can_say_that_an_object_is_missing` and `a_directory_that_has_vanished_is_not_one_without_holds`. The stand-ins of case AS3 and of one test of a cut answer gave a bare 404, and now give the code.
+
+## Attack
+
+An independent check judged both changed tests to be as strict as before. AS3 still demands a checksum on each write, success, and one object, so it now also shows that the claim is deleted.
+The cut answer still gives `Missing` only if it is repeated, and its cut body can no longer pass for that by itself.

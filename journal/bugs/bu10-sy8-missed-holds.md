@@ -18,3 +18,18 @@ In such a cluster the mark is still all there is, and a volume without a primary
 `ReleaseHold` needs version 6. At version 5 a release is followed by a second read, and taken back if it was wrong. The nodes' summary has gained `has_repository`.
 
 The tests are `a_hold_by_a_path_from_the_top_reaches_the_trash_at_once`, `a_node_that_cannot_read_the_holds_destroys_nothing`, `a_hold_that_is_added_just_before_a_release_keeps_its_mark` and `a_release_spares_a_mark_that_has_been_renewed_since_it_was_read`.
+
+## Attack
+
+An independent check found two gaps on a node without `[backup]`.
+
+For a volume without a mark the guard took one survey, so it missed a repository whose node was 1.4 s late. Its own test could have failed that way on a busy machine. It now takes up to three.
+A node that was paused for 3.6 s let `erase` destroy a held home before, and no longer does. No test keeps that, since it would have to judge time. An unreachable node now delays each check by about 4 s.
+
+A held volume without a primary is still removed (HA3). So is an unmarked one whose repository's node stays silent, as the code reads.
+
+| option | why not |
+| --- | --- |
+| Refuse if the mark cannot be read | `--destroy-files` exists to remove such volumes, in clusters without backups too. |
+| Go by the root volume's mark | A cluster need not back up that volume, and a hold in another does not mark it. |
+| Have each copy report its stored mark | That would do for a volume without a primary. It needs a new field in the nodes' summary, and has not been built. |

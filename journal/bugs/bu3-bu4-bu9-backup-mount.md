@@ -11,3 +11,7 @@ Found by an independent check.
 `FOPEN_DIRECT_IO` was the first idea for BU9. It would give up read-ahead and, on older kernels, shared mappings. The thread's cost is that the mount reads a volume's erasures for as long as a file is open.
 
 The tests are in `testing/system/tests/backup/mounting.rs`: `a_mount_of_a_volume_obeys_a_top…`, `no_path_leads_through_a_half_restored_directory` and `a_mount_follows_new_backups_prunes_and_erasures…`.
+
+## Attack
+
+An independent check closed the top in a cluster of both releases, and backed it up on a node of this one. The mounts of both releases then admitted only the top's group. BU4 and BU9 were only read.

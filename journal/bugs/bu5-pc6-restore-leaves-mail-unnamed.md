@@ -7,3 +7,8 @@ A mistyped path is still refused, after the trash of those backups has been read
 
 A resumed `--exact` named only its own set-aside directory, and an interrupted attempt names none (PC6). It now names each earlier one that it passes, in JSON as `set_aside_earlier`.
 Keeping the name in the marker would not help an operator who has removed that. The test is `an_exact_restore_names_what_an_earlier_one_has_set_aside`.
+
+## Attack
+
+An independent check restored removed homes from the backups of both releases, and got all their mail.
+It also gave `--exact` over a volume that had been made in an empty directory since the backup. All its mail was set aside inside that volume, and the note named the place. That is the state at the backup's time, so it is no bug.

@@ -8,8 +8,12 @@ Storing the number with the hold would not serve the holds of release 0.6, nor t
 `restore --exact` also moves held mail, to a path that shows where it was. The guard now checks that former path too.
 
 A full disk purged the whole trash, and logged no further removal. Under a hold it now purges only what a backup has, and goes on logging.
-The cost is availability: removals in that volume free nothing until a backup, which needs room on one of its three nodes. Sparing only the held paths was rejected, since the log is purged from its head and names directories by number.
+The cost is availability: removals in that volume free nothing until a backup. Sparing only the held paths was rejected, since the log is purged from its head and names directories by number.
 
 A home that no backup has had at its held path is still not followed, nor is a folder that is moved out of it. Both need renames in the trash's log, as [KN9](kn9-mail-left-out.md) does.
 
 The tests are `under_a_hold_a_shortage_takes_only_what_a_backup_has`, `a_hold_follows_mail_that_is_set_aside_and_a_home_that_is_renamed` and `prune_keeps_the_backups_that_have_a_held_file_under_a_later_name`.
+
+## Attack
+
+An independent check filled all three disks under a hold. That [stopped both writes and backups](ha2-hold-on-full-disks.md), and has been fixed.

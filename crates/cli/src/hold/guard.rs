@@ -17,6 +17,8 @@ use crate::undelete;
 const UNKNOWN: &str = "cannot tell whether it is held";
 /// A busy node may be late for one survey.
 const SURVEYS_MAX: u32 = 8;
+/// Without a sign of backups, a silent node only delays the command.
+const SURVEYS_WITHOUT_BACKUPS_MAX: u32 = 3;
 
 /// Shows that the check has passed.
 pub struct NotHeld(());
@@ -94,8 +96,8 @@ impl<'a> Doomed<'a> {
         let mut members = cluster.members()?;
         members.retain(|it| nodes.contains(&it.node));
         let mut survey = Survey::take(&cluster.config, &members)?;
-        for _ in 1..SURVEYS_MAX {
-            if has_backups && survey.silent().count() > survey.refused().count() {
+        for _ in 1..if has_backups { SURVEYS_MAX } else { SURVEYS_WITHOUT_BACKUPS_MAX } {
+            if survey.silent().count() > survey.refused().count() {
                 survey = Survey::take(&cluster.config, &members)?;
             }
         }

@@ -12,7 +12,6 @@ use chrono::SecondsFormat;
 use clap::{Args, Subcommand};
 use emberfs_admin::{Config, mounts};
 use emberfs_backup::{Holds, Repository};
-use emberfs_types::Version;
 use serde_json::{Value, json};
 
 use crate::backup::{Location, saved_path};
@@ -137,7 +136,7 @@ fn change(
         );
     }
     if let Some(cluster) = running.filter(|_| is_held) {
-        expect_honoured(cluster, url)?;
+        warn_of_another_repository(&cluster.config, url);
     }
     let holds = repository.set_holds(paths, is_held)?;
     if let Some(cluster) = cluster {
@@ -189,18 +188,13 @@ fn expect_real(repository: &Repository, cluster: Option<&Cluster>, path: &Path) 
     Ok(())
 }
 
-fn expect_honoured(cluster: &Cluster, url: &str) -> Result<()> {
-    ensure!(
-        status::ask(&cluster.config.mount)?.protocol.in_use >= Version::V5,
-        "release 0.5 ignores holds. Finish the upgrade with `emberfs finalize`"
-    );
-    if cluster.config.backup.as_ref().is_none_or(|it| it.repo != url) {
+fn warn_of_another_repository(config: &Config, url: &str) {
+    if config.backup.as_ref().is_none_or(|it| it.repo != url) {
         eprintln!(
             "Warning: this node's [backup] does not name {url}, so only the commands that are given that \
              repository know of the hold."
         );
     }
-    Ok(())
 }
 
 /// Has the trash of each volume around these paths wait for its next backup without limit, or no longer.

@@ -13,6 +13,8 @@
 use std::collections::BTreeSet;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::thread;
+use std::time::Duration;
 
 use chrono::Utc;
 
@@ -72,16 +74,12 @@ impl Repository {
     /// Holds or releases these paths, and returns all the holds. One that exists keeps its time.
     pub fn set_holds(&self, paths: &[impl AsRef<Path>], is_held: bool) -> Result<Holds> {
         let mut stored = self.stored_holds()?;
-        for path in paths.iter().map(|it| it.as_ref().as_os_str().as_bytes()) {
-            if is_held {
-                self.begin_hold(path, &mut stored)?;
-            } else {
-                for hold in stored.begun.iter().filter(|it| it.0 == path) {
-                    let name = self.hold_name(hold);
-                    self.storage.put(&format!("{name}{ENDED}"), Vec::new())?;
-                    stored.ended.insert(name);
-                }
-            }
+        let paths: BTreeSet<_> =
+            paths.iter().map(|it| it.as_ref().as_os_str().as_bytes()).collect();
+        if is_held {
+            paths.iter().try_for_each(|path| self.begin_hold(path, &mut stored))?;
+        } else {
+            self.end_holds(&paths, &mut stored)?;
         }
         for attempt in 1..=WRITES_MAX {
             let change = |list: &mut Holds| *list = stored.complete(self, list);
@@ -104,7 +102,7 @@ impl Repository {
         let now = Utc::now().timestamp();
         let since = stored.complete(self, &stored.list).0.get(path).copied();
         let mut hold = (path.to_vec(), since.unwrap_or(now));
-        // The listing may lack an end, and a hold may have begun and ended within this second.
+        // The listing may lack an end, and this clock may be behind the one that began an earlier hold.
         while self.storage.exists(&format!("{}{ENDED}", self.hold_name(&hold)))? {
             stored.ended.insert(self.hold_name(&hold));
             hold.1 = now.max(hold.1 + 1);
@@ -112,6 +110,24 @@ impl Repository {
         let name = self.hold_name(&hold);
         self.storage.put(&name, self.seal(&name, &Holds([hold.clone()].into())))?;
         stored.begun.insert(hold);
+        Ok(())
+    }
+
+    /// Release 0.6 reads no end, so it must never confirm a hold that has one. It would if that were still in the
+    /// list, or if the path were held again within the second in which the hold began.
+    fn end_holds(&self, paths: &BTreeSet<&[u8]>, stored: &mut Stored) -> Result<()> {
+        let holds: BTreeSet<_> = stored.begun.iter().filter(|it| paths.contains(&*it.0)).collect();
+        if holds.iter().any(|it| it.1 >= Utc::now().timestamp()) {
+            thread::sleep(Duration::from_secs(1));
+        }
+        let unlist = |list: &mut Holds| {
+            list.0.retain(|path, since| !holds.contains(&(path.clone(), *since)));
+        };
+        self.update_mutable(LIST, unlist).map_err(explain)?;
+        for name in holds.iter().map(|it| self.hold_name(it)) {
+            self.storage.put(&format!("{name}{ENDED}"), Vec::new())?;
+            stored.ended.insert(name);
+        }
         Ok(())
     }
 
