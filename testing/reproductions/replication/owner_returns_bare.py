@@ -15,9 +15,11 @@ from copies import copy_on, deliver, members
 from fleet import Fleet
 from rig import WORK, must, run, until
 
+REPAIR_S = 600 if rig.VARIANT == "advice" else 10
+
 
 def case():
-    c = Fleet(5, f"--thin-after {60 if rig.CONTROL else 2} --repair-after 10")
+    c = Fleet(5, f"--thin-after {60 if rig.CONTROL else 2} --repair-after {REPAIR_S}")
     c.volume("v", primary=1, replicas="2,3")
     number = c.locate(1, "v")["volume"]
     for k in range(50):
@@ -30,11 +32,11 @@ def case():
     until("a healthy cluster", lambda: deliver("m1/v") and c.is_well())
 
     c.kill(3)
-    until("the slow disk's release", lambda: not run("umount slow")[0], 10)
+    until("the slow disk's release", lambda: not run("umount slow")[0])
     if rig.CONTROL:
         time.sleep(4)
     else:
-        until("the thin copy", lambda: 3 not in members(c, 1, "v"), 8)
+        until("the thin copy", lambda: 3 not in members(c, 1, "v"), min(40, REPAIR_S - 2))
     c.start(3)
     if rig.VARIANT == "advice":
         until("node 3", lambda: c.is_mounted(3) and deliver("m3/v"))
