@@ -14,13 +14,16 @@ pub fn running_programs() -> Vec<PathBuf> {
         .collect()
 }
 
-/// The format, such as `maildir`, in which this machine's Dovecot keeps mail on `mount`. A home that only a userdb names is missed.
+/// The format, such as `maildir`, in which this machine's Dovecot keeps mail on `mount`. What a userdb says is missed.
 pub fn format_on(mount: &Path) -> Option<String> {
     let output = Command::new("doveconf").arg("-n").output().ok()?;
     let settings = String::from_utf8_lossy(&output.stdout);
-    let value = |name| settings.lines().find_map(|it| it.strip_prefix(name)?.strip_prefix(" = "));
+    // The inbox's namespace overrides the general settings, which in Debian name mbox.
+    let inbox = settings.lines().skip_while(|&it| it != "namespace inbox {");
+    let lines = inbox.take_while(|&it| it != "}").map(str::trim).chain(settings.lines());
+    let value = |name| lines.clone().find_map(|it| it.strip_prefix(name)?.strip_prefix(" = "));
     // Dovecot 2.4 has split `mail_location` in two.
-    let (format, path) = value("mail_location").map_or_else(
+    let (format, path) = value("location").or_else(|| value("mail_location")).map_or_else(
         || value("mail_driver").zip(value("mail_path")),
         |location| location.split_once(':'),
     )?;

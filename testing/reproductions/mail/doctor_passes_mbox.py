@@ -10,6 +10,8 @@ VERDICTS = {
     "mdbox:~/mdbox": "warn",
     "mbox:/var/mail/%u": None,
     "maildir:~/Maildir": None,
+    "mbox:~/mail\nnamespace inbox {\n inbox = yes\n}": "FAIL",
+    "mbox:~/mail\nnamespace inbox {\n location = maildir:~/Maildir\n}": None,
 }
 
 
