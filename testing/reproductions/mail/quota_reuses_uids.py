@@ -8,6 +8,7 @@ off in words. In the control there is always room.
 
 import contextlib
 import re
+import time
 
 import rig
 import site3
@@ -28,6 +29,8 @@ def case():
     for number in range(COUNT):
         client.ask("APPEND INBOX", site3.letter(f"m{number}"))
     client.close()
+    # Two seconds after a folder's last change, Dovecot records that it has seen all. At the quota it could not (MB1).
+    session("INBOX"), time.sleep(3), session("INBOX")
 
     def look():
         for uid, _, subject, _ in session("Work").fetch():

@@ -71,11 +71,13 @@ def case():
 
     heard = listen_to_server_2()
     rig.need(site3.deliver(1, ["ada"], "private")[0].startswith("250") and all(map(logs_in, LOGINS)), "a client failed")
-    rig.until("server 2's log", lambda: b"saved mail" in (log := rig.contents("dovecot2.log")) and log.count(b"mpid=") == len(LOGINS))
+    is_routed = rig.eventually(lambda: b"saved mail" in (log := rig.contents("dovecot2.log")) and log.count(b"mpid=") == len(LOGINS), 20)
     # The watcher's NOOP follows all that, and shows that the tap works.
     count = heard().count(b"w NOOP")
     rig.until("the tap", lambda: heard().count(b"w NOOP") > count)
     wrong += [f"{it} went in the clear" for it in ("secret", PLAIN, "Subject: private") if it.encode() in heard()]
+    # A server serves a client itself if another is slow to answer.
+    rig.need_hit(wrong or is_routed, "server 1 did not pass everything on")
 
     site.lead("ada", 3)
     rig.until("node 1 to know of the move", lambda: '"primary":3' in site[1].run("curl -s localhost:7480/locate/mail/8")[1])
