@@ -21,3 +21,13 @@ A folder's UIDs thus grow by at most one a second and a million for each return,
 
 One run did 430 homes a second, each with three folders of 100 messages, for 5,000 homes. All three nodes and the script shared three cores of a busy host with another cluster. A first version, which also replaced `dovecot-uidvalidity`, did 262 on a busier one.
 At that rate 750,000 mailboxes take half an hour. A real server has ten times the cores, but larger lists, and we have not run one. All servers work at once, each on its own volumes.
+
+## Attack
+
+An independent check went back to one backup twice. With one run each time, the UIDs rise. But each repeat adds a million, and the second return forgets those (MB2): clients had seen UIDs above two million, and new mail got 1,000,010.
+That is open, with case MB2a. The manual now says how to count the runs, and MB2b follows it.
+
+| a fix that we considered | why not |
+| --- | --- |
+| A mark in the list, so that a repeat adds nothing | A backup that is made just after a run has the mark too, and needs the whole gap. |
+| The clock's seconds as the next UID, with no gap | Repeats add nothing, but every return after the first is then safe only below a message a second. |

@@ -39,3 +39,10 @@ While there is no room, a session ends whenever it must record a change, which c
 ## Test
 
 Case ML12a, in which 12 or more of 30 UIDs were given twice before. ML12b is the load above.
+
+## Attack
+
+An independent check deleted mail with no room, with 0.6 and with this release. With `--quota-files` or full disks, Dovecot cannot make its lock file, so nothing is killed, and deleting works as before.
+On full disks both releases went on listing the deleted messages. At `--quota-bytes` the cost is higher than "can include" suggests: [MB1](mb1-quota-stops-deleting.md).
+
+ML12a reads the inbox at the quota. Dovecot writes to a folder's log once more, two seconds after its last change, and on a fast machine that could have met the quota. So the case now lets it happen first. It still fails without the fix.

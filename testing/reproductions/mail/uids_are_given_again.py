@@ -3,6 +3,7 @@
 manual's commands, as printed but for the paths, and new mail arrives. A rollback is then made a second time.
 
 VARIANT is `promote`, `exact` or `restore`, a comma, and `maildir`, `mdbox` or `2.4`.
+MB2 adds `,repeat`: after the first rollback `skip-uids` runs twice, as after an interruption. With `,counted` the second then gets `--millions 3`.
 Right (RFC 3501, 2.3.1.1): a UID under one UIDVALIDITY never names another message, and new mail gets a higher one than any
 that the client has seen. The backup's messages keep theirs. In the control the backup has all that the client has seen.
 """
@@ -16,7 +17,7 @@ from pathlib import Path
 import rig
 from rig import PROJECT, WORK, must
 
-HOW, FORMAT = rig.VARIANT.split(",")
+HOW, FORMAT, *MORE = rig.VARIANT.split(",")
 REPO = f"--repo {WORK}/repo --key-file {WORK}/key"
 SECTIONS = {
     "promote": ("standby.md", "## Promote"),
@@ -25,11 +26,15 @@ SECTIONS = {
 }
 
 
-def follow_manual(mount):
+def follow_manual(mount, is_first):
     page, start = SECTIONS[HOW]
     section = (PROJECT / "docs" / page).read_text().split(start)[1].split("\n#")[0]
     for command in re.findall(r"(?m)^    +(.*)", section):
         command = command.replace("/mnt/emberfs", mount).replace("/usr/share/doc/emberfs", str(PROJECT))
+        if "skip-uids" in command and MORE and is_first:
+            must(command)
+        elif "skip-uids" in command and "counted" in MORE:
+            command += " --millions 3"
         must(re.sub(" --repo .*", "", command) + f" {REPO}" * ("backup restore" in command), show=True)
 
 
@@ -74,7 +79,7 @@ def configure_dovecot(home):
     Path("dovecot.conf").write_text(text)
     own = f"ssl = no\nstats_writer_socket_path =\nbase_dir = {WORK}/run\ninfo_log_path = /dev/null\n"
     if FORMAT != "2.4":
-        Path("site.conf").write_text(f"{own}!include {PROJECT}/examples/dovecot/{FORMAT}.conf\n")
+        Path("site.conf").write_text(own + (PROJECT / f"examples/dovecot/{FORMAT}.conf").read_text())
     else:
         Path("site.conf").write_text(own + "import_environment {\nUSER = ada\n}\n" + f"mail_home = {home}\n")
         top = os.path.realpath(PROJECT / ".tools/dovecot-2.4")
@@ -105,7 +110,7 @@ def case():
     wrong = []
     for word in ["new", "newer"] if HOW == "exact" and not rig.CONTROL else ["new"]:
         time.sleep(3 * (word == "newer"))  # The gap grows by one a second, and each folder has taken two messages.
-        follow_manual(mount)
+        follow_manual(mount, word == "new")
         account.take_mail(word)
         now = account.seen()
         print(now)
