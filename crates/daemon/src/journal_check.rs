@@ -17,7 +17,7 @@ use emberfs_journal::{FileJournal, Recovery};
 use emberfs_map::{JournalCheck, Location, checked_json};
 use emberfs_net::ClusterVersion;
 use emberfs_replication::{JournalAge, Opening};
-use emberfs_types::JournalPosition;
+use emberfs_types::{JournalPosition, Version};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -79,10 +79,19 @@ pub fn note_behind(config: &Config) -> io::Result<()> {
 }
 
 /// Gives [`Opening::start`] and [`Opening::is_traced`], for a journal with this last run and end.
-fn trace(dir: &Path, last_run: u64, end: JournalPosition) -> (JournalPosition, bool) {
+fn trace(
+    dir: &Path,
+    last_run: u64,
+    end: JournalPosition,
+    version: Version,
+) -> (JournalPosition, bool) {
+    // An opening that crashes begins a run, and leaves no note. But so does a reload into release 0.6,
+    // which then raises the watermark beyond the note's start.
+    let outlasts_its_run = |note: Unchecked| {
+        note.journal == Some(end.journal) && (note.start.is_none() || version >= Version::V6)
+    };
     match read(dir) {
-        // An opening that crashes begins a run, and leaves no note.
-        Ok(Some(note)) if note.run == last_run || note.journal == Some(end.journal) => {
+        Ok(Some(note)) if note.run == last_run || outlasts_its_run(note) => {
             note.start.map_or((end, true), |start| (start, !note.is_untraced))
         }
         Ok(_) => (end, false),
@@ -108,7 +117,8 @@ pub fn begin(
     matches!(config.map, Location::Etcd(_)).then_some(())?;
     let (dir, own, run) = (config.data_dir.clone(), journal.position(), journal.run());
     let last = recovery.end.filter(|_| recovery.has_marks());
-    let (start, is_traced) = last.map(|(last_run, end)| trace(&dir, last_run, end)).unzip();
+    let (start, is_traced) =
+        last.map(|(last_run, end)| trace(&dir, last_run, end, version.get())).unzip();
     let (end, is_traced) = (last.map(|it| it.1), is_traced.unwrap_or(true));
     // A journal that was salvaged may be given back whole.
     let is_copy = end.is_some_and(|end| end.journal != own.journal) && recovery.damage.is_none();
@@ -157,25 +167,33 @@ mod tests {
     fn no_flipped_bit_lets_a_journal_pass_for_traced() {
         let dir = tempfile::tempdir().unwrap();
         write(dir.path(), NOTE).unwrap();
-        assert_eq!(trace(dir.path(), NOTE.run, END), (START, true));
+        assert_eq!(trace(dir.path(), NOTE.run, END, Version::V6), (START, true));
         let sound = fs::read(dir.path().join(FILE)).unwrap();
         assert_eq!(sound.len(), NOTE_BYTES);
         for bit in 0..8 * sound.len() {
             let mut damaged = sound.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
             fs::write(dir.path().join(FILE), damaged).unwrap();
-            assert_eq!(trace(dir.path(), NOTE.run, END), (UNKNOWN, false));
+            assert_eq!(trace(dir.path(), NOTE.run, END, Version::V6), (UNKNOWN, false));
         }
     }
 
     #[test]
     fn a_journal_that_no_note_names_is_untraced() {
         let dir = tempfile::tempdir().unwrap();
-        assert_eq!(trace(dir.path(), 1, END), (END, false));
+        assert_eq!(trace(dir.path(), 1, END, Version::V6), (END, false));
         write(dir.path(), NOTE).unwrap();
-        assert_eq!(trace(dir.path(), 1, END), (START, true));
+        assert_eq!(trace(dir.path(), 1, END, Version::V6), (START, true));
         let made = JournalPosition { journal: 7, address: 0 };
-        assert_eq!(trace(dir.path(), 1, made), (made, false));
+        assert_eq!(trace(dir.path(), 1, made, Version::V6), (made, false));
+    }
+
+    #[test]
+    fn a_start_is_void_after_a_run_that_may_have_been_release_0_6() {
+        let dir = tempfile::tempdir().unwrap();
+        write(dir.path(), NOTE).unwrap();
+        assert_eq!(trace(dir.path(), NOTE.run, END, Version::V5), (START, true));
+        assert_eq!(trace(dir.path(), 1, END, Version::V5), (END, false));
     }
 }
 

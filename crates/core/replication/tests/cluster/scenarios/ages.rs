@@ -60,6 +60,49 @@ fn a_reverted_machine_that_cannot_reach_the_map_learns_its_age_from_a_peer() {
 }
 
 #[test]
+#[should_panic(expected = "the reverted machine has voted")]
+fn known_bug_a_reverted_machine_without_the_map_votes_before_finalize() {
+    let mut world = World::unstarted(1, Setup::default());
+    world.version = Version::V5;
+    world.each(World::start);
+    world.run(ms(1000));
+    world.isolate(C);
+    let snapshot = world.snapshot_and_crash(B);
+    world.start(B);
+    confirm_more(&mut world);
+    world.raise_watermark(B);
+    world.crash(A);
+    world.run(2 * LEASE_TERM);
+    world.revert(snapshot);
+    world.cuts.clear();
+    world.map_cuts.insert(B);
+    // The oracle is to overlook the loss, which could show in several ways.
+    let kept = status(&world, B).last.index.0 as usize;
+    world.oracles.get_mut(&V).unwrap().stream.truncate(kept);
+    let elected = world.run_until(4 * LEASE_TERM, |it| it.primary(V).is_some());
+    assert_eq!(elected, None, "the reverted machine has voted");
+}
+
+#[test]
+#[should_panic(expected = "epoch 1 has the lease after epoch")]
+fn known_bug_a_primary_and_a_replica_that_are_reverted_together_serve_old_data() {
+    let mut world = running(1, false);
+    let write_interval = world.write_interval.take();
+    world.run(ms(500));
+    let snapshots = [A, B].map(|node| world.snapshot_and_crash(node));
+    world.each(World::start);
+    world.write_interval = write_interval;
+    confirm_more(&mut world);
+    world.write_interval = None;
+    world.each(World::raise_watermark);
+    world.crash(C);
+    for snapshot in snapshots {
+        world.revert(snapshot);
+    }
+    world.run(LEASE_TERM);
+}
+
+#[test]
 fn two_replicas_that_are_reverted_with_their_memory_report_the_loss() {
     for seed in 0..20 {
         let mut world = running(seed, false);
