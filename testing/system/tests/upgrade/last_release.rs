@@ -53,6 +53,10 @@ fn a_process_keeps_its_locks_through_an_upgrade_and_a_rollback() {
     locked.lock().unwrap();
     let lock_file = fs::File::create_new(path(2, "dovecot-uidlist.lock")).unwrap();
     for step in ["upgrade", "rollback"] {
+        // `OW1`: each release stores a head that has left, for the other to read.
+        assert!(
+            Command::new("true").stdin(locked.try_clone().unwrap()).status().unwrap().success()
+        );
         builds.install_other().unwrap();
         reload(&cluster, &[2]);
         for file in [&locked, &lock_file] {
