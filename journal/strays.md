@@ -50,3 +50,33 @@ One fix is left to try: after a mount's end, or a gap in which closes were faile
 It would give most of a machine's processes an error after each restart of a node that had an old `flock`, and the daemon does not yet learn that closes were failed.
 
 `Host::start` still reads `/proc/PID/stat` on an engine thread, after the recovery table has been full. An exit still scans its shard's locks, and so does each call of a family whose many locks are lost.
+
+## Attack
+
+An independent check tried the change on the real programs, on nodes without `CAP_SYS_RESOURCE`. **No member escaped a node that had the other capabilities. But the price in needless errors is higher than we meant it to be.**
+
+| what it tried | result |
+| --- | --- |
+| 13 new shapes of member, each with four kinds of lock: `posix_spawn`, nested subreapers, 71 locks, hard limits, a reset filter, a pid namespace | All were fenced after a cut, a cut from one volume, and a crash. |
+| The same without `CAP_DAC_OVERRIDE` | Two shapes escaped (FB2, open). The shipped unit restricts no capability. |
+| 269 families, through an upgrade from 0.6 by reload, a rollback, and both in turn | Every lock was kept. The only members that escaped are shapes that 0.6 misses, and were born or lost their lock under it. |
+| Dovecot as a daemon under a stranger's lock, and through an upgrade, with a cut from that lock's volume | No delivery failed (case FA9). |
+| The same, started with `&` by a script, or by a shell that had once had a lock | Every new worker was killed, also after the cut had ended (FB1, open). Under 0.6 the first of those failed no delivery. |
+| Dovecot through a second reload at version 5 | Three workers were killed (FB4, open). |
+| A server whose parent takes 71 locks later | It stopped with their volume ([FB3](bugs/ax6-many-locks.md), fixed). |
+
+The upgrade's test now stores a head that has left. It fails on the build that could not read 0.6's entry (OW1).
+
+Two fixes were weighed and not built:
+
+- For FB1, an orphan that has no flag could be cleared of every lock whose heads all have theirs. But only its session catches the orphan of a sharer whose closes were failed, and the daemon does not learn of those. That would widen TL3v, which is a loss.
+- For FB2, a holder that can be neither marked nor flagged could make a stray of every younger process. On a node that is not root that is every holder, so each lost lock would kill Dovecot's new workers.
+
+It also judged the changed tests:
+
+- **The oracle** now demands a fence for every orphan, which is stricter. Its excuses for strays are wider than the rule: one failed mark excuses all of a node's locks, and no excuse ends.
+  A trial excused only the failed mark's own locks, and ended the excuse with any lock that is not shared. It found no needless error in the sweep below. It is not kept, since it was tried on too few seeds to be safe in CI.
+  To end the excuse at a shared lock's unlock was wrong: a lost one gains strays until its file is closed.
+- **The workers' dates** had been wrong, and the new ones are too, since workers are replaced during a run. They matter only under a lock whose holders could not all be followed. A real worker that is born under such a lock does get the error, and FB1 lists that.
+- **48 pids** leave room for the sessions, which keep their leaders' pids. They are still reused within a run.
+- **`stranger_orphaned_between_two_locks`** had been born under the other shapes' locks, which now makes it a member. Set up first, it tests what it did before.

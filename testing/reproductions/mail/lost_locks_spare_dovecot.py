@@ -5,6 +5,8 @@ An agent starts Dovecot between two locks, and a job has left a third in a socke
 Right: no delivery and no idle session notices, and each message is there once. In the control nothing is cut.
 With `under` the agent starts Dovecot under its first lock. With `whole`, `crash` or `pause` the fault hits the mail too, so that busy workers
 may be killed. The master, the idle sessions and all deliveries after the fault must still do well. `reload` reloads the node first.
+With `daemon` a shell starts Dovecot as a daemon under the agent's second lock, and with `orphan` it leaves `dovecot -F` in the background.
+With `marked` that shell has once had a lock.
 `mdbox`, `guest` and `mount` change the format, distrust the clocks and leave out the library. Words are joined by `-`."""
 
 import collections
@@ -18,12 +20,14 @@ import site3
 
 WORDS = set(rig.VARIANT.split("-"))
 BUSY, IDLE, OPS = ["ada", "bob", "eve"], ["ian", "joy", "kim", "lee"], f"{site3.MOUNT}/ops"
+MASTER = r"\S*dovecot( -F)?$"
+BY_A_SHELL = bool(WORDS & {"daemon", "orphan"})
 AGENT = f"""
 import fcntl, os, socket, subprocess, sys, time
 def take(name): fcntl.flock(fd := os.open("{OPS}/" + name, os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX); return fd
 first = take("first")
 {"under" in WORDS} or os.close(first)
-subprocess.Popen(["env", *sys.argv[1:], "dovecot", "-F"])
+{BY_A_SHELL} or subprocess.Popen(["env", *sys.argv[1:], "dovecot", "-F"])
 time.sleep(0.5)
 {"under" in WORDS} and os.close(first)
 second = take("second")
@@ -41,6 +45,11 @@ def start_dovecot(machine):
     Path("agent.py").write_text(AGENT)
     machine.must(f"emberfs volume create --primary 3 --replicas 1,2 {OPS}")
     machine.daemon(f"python3 {rig.WORK}/agent.py {site3.PRELOAD * machine.library}", "master")
+    if BY_A_SHELL:
+        rig.until("the agent's locks", lambda: machine.run(f"test -e {OPS}/third")[0] == 0)
+        lock = f"exec 9>{OPS}/own; flock 9; exec 9>&-; " * ("marked" in WORDS)
+        start = f"{site3.PRELOAD * machine.library} dovecot{' -F &' * ('orphan' in WORDS)}"
+        machine.must(f"exec >>{rig.WORK}/master1.log 2>&1; setsid -w sh -c '{lock}{start}'")
 
 
 def deliver_until(ends, user, results):
@@ -65,7 +74,7 @@ def case():
     sessions = [site3.Imap(1, user) for user in IDLE]
     for session in sessions:
         session.select("INBOX"), session.ask("APPEND INBOX", site3.letter("early"))
-    ends, results, masters = [], [], site[1].pids(r"\S*dovecot -F")
+    ends, results, masters = [], [], site[1].pids(MASTER)
     load = [rig.background(deliver_until, ends, user, results) for user in BUSY]
     time.sleep(2)
     if "reload" in WORDS:
@@ -96,7 +105,7 @@ def case():
         for user, subject, began, _, said in results
         if began > excused_until and said[0] != "2"
     ]
-    wrong += ["the master has gone"] * (not masters or not set(masters) <= set(site[1].pids(r"\S*dovecot -F")))
+    wrong += ["the master has gone"] * (not masters or not set(masters) <= set(site[1].pids(MASTER)))
     for session in sessions:
         try:
             session.ask("APPEND INBOX", site3.letter("late"))

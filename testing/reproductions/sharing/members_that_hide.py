@@ -5,10 +5,12 @@
 `stop`: the holder is a shell that has had `flock 9` take the lock, and ends while its node is stopped. The worker is an orphan.
 `shortage`: the daemon has no free descriptor when the worker makes its first call.
 `forged`: a stranger takes the worker's id for its own mark, and makes a call from 63 processes further down.
+`restricted`: the node lacks CAP_DAC_OVERRIDE and CAP_SYS_RESOURCE. The holder is a user's shell, and the worker an orphan under `setsid`.
 
 Right: the worker's write fails, and the next holder's data stays. The control has a cut, and leaves out what the variant adds.
 """
 
+import ctypes
 import os
 import resource
 import signal
@@ -19,6 +21,7 @@ from pathlib import Path
 
 import rig
 
+PR_CAPBSET_DROP, CAP_DAC_OVERRIDE, CAP_SYS_RESOURCE = 24, 1, 24
 HOLDER = """if True:
     import fcntl, os, subprocess, sys, time
     home, work, trigger = sys.argv[1:]
@@ -49,10 +52,13 @@ def step(order, answer):
 def case():
     cluster, variant = rig.Dev(), rig.VARIANT
     trigger = None if rig.CONTROL else variant
+    if trigger == "restricted":
+        dropped = [ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, it, 0, 0, 0) for it in (CAP_DAC_OVERRIDE, CAP_SYS_RESOURCE)]
+        rig.need(not any(dropped), "cannot drop a capability")
     cluster.allow_reloads(1)
     cluster.volume("v", primary=2, replicas="1,3")
     near, far, rival = cluster.mount(1) + "/v", cluster.mount(2) + "/v", rig.Process()
-    how = "flock" if variant == "stop" else "lockf"
+    how = "flock" if variant in ("stop", "restricted") else "lockf"
 
     def take_lock():
         return not rig.failed(rival.ask(f"fcntl.{how}(os.open('{far}/lock', os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)"))
@@ -62,6 +68,10 @@ def case():
     command = [sys.executable, "-c", HOLDER, near, work, "yes" * (trigger == "reaper")]
     if variant == "stop":
         command = ["bash", "-c", SHELL, "holder", near, work]
+    elif variant == "restricted":
+        os.chmod(".", 0o777), os.umask(0)
+        user = ["setpriv", "--reuid=5000", "--regid=5000", "--clear-groups"]
+        command = [*user, "bash", "-c", SHELL.replace("(sh", "(setsid sh"), "holder", near, work]
     command = ["unshare", "-pf", "--mount-proc"] * (variant == "reaper") + command
     holder = subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL)
     rig.until("the worker", Path("pid").exists)
@@ -100,4 +110,4 @@ def case():
     return found == b"next\n", f"the next holder's file has {found}"
 
 
-rig.main(case, "flock unshare")
+rig.main(case, "flock unshare setpriv setsid")

@@ -15,7 +15,8 @@ use super::inspections::Question;
 use super::processes::{ANCESTORS_MAX, Process};
 use super::{Reliant, Serial, Table};
 
-/// Beyond this many locks of one process in one volume, a call is [tied to them all](Tie::All), unless some are lost.
+/// Beyond this many locks of one process in one volume, a call is [tied to them all](Tie::All), unless some are lost
+/// or its line is older than they are.
 pub(super) const LOCKS_MAX: usize = 64;
 
 /// How a call is tied to a lock.
@@ -52,7 +53,8 @@ impl Table {
         let caller = (call.process, own);
         let (mut child, mut stray, mut unread) = (caller, None, None);
         for (depth, ancestor) in self.processes.lineage(call.process).enumerate() {
-            self.add_ties(&mut ties, (own, ancestor.1), &is_wanted, |family| {
+            let through = (depth > 0).then_some(child);
+            self.add_ties(&mut ties, (own, through, ancestor), &is_wanted, |family| {
                 self.tie_of_descendant(call, family, [caller, child, ancestor])
             });
             if ancestor.1.is_dropped_head {
@@ -78,22 +80,23 @@ impl Table {
                 ties.extend(self.tie_of_stray(family, caller, caller).map(|it| (*id, family, it)));
             }
         }
-        for lender in self.lenders(call).filter_map(|it| self.processes.get(it)) {
+        for lender in self.lenders(call).filter_map(|it| Some((it, self.processes.get(it)?))) {
             let lent = |family: &Family| family.lost.is_none().then_some(Tie::Lent);
-            self.add_ties(&mut ties, (own, lender), &is_wanted, lent);
+            self.add_ties(&mut ties, (own, None, lender), &is_wanted, lent);
         }
         ties
     }
 
     /// Judges the locks of which a process is a `head`. The others' volumes cost nothing, however many locks they have.
+    /// `child` is the head's child in the caller's line, if descent is what ties them.
     fn add_ties<'a>(
         &'a self,
         ties: &mut Ties<'a>,
-        (own, head): (&Process, &Process),
+        (own, child, head): (&Process, Option<Entry<'_>>, Entry<'_>),
         is_wanted: &impl Fn(VolumeId) -> bool,
         judge: impl Fn(&Family) -> Option<Tie>,
     ) {
-        let mut rest = &head.leads[..];
+        let mut rest = &head.1.leads[..];
         while let Some(&(volume, first)) = rest.first() {
             let leads;
             (leads, rest) = rest.split_at(rest.partition_point(|it| it.0 == volume));
@@ -101,7 +104,16 @@ impl Table {
                 continue;
             }
             if leads.len() > LOCKS_MAX && !self.families.has_lost(volume) {
-                ties.push((first, &self.families.by_id[&first], Tie::All));
+                let entry = |id, tie| (id, &self.families.by_id[&id], tie);
+                match child.map(|it| (it.0, it.1.looks.born)) {
+                    // So many still make the call's tag name every file.
+                    Some((child, None)) => {
+                        let tie = Tie::Unsettled(Question::Birth(child));
+                        ties.extend(leads[..=LOCKS_MAX].iter().map(|it| entry(it.1, tie)));
+                    }
+                    Some((_, Some(born))) if self.precedes_locks(born, head.0, volume) => {}
+                    _ => ties.push(entry(first, Tie::All)),
+                }
                 continue;
             }
             for (_, id) in leads.iter().filter(|it| !own.loss.is_fenced_for(it.1)) {
@@ -109,6 +121,13 @@ impl Table {
                 ties.extend(judge(family).map(|it| (*id, family, it)));
             }
         }
+    }
+
+    /// Whether a short look shows that a head has no lock in a volume that was taken by a time of birth.
+    fn precedes_locks(&self, born: Instant, head: ProcessId, volume: VolumeId) -> bool {
+        let older = self.families.by_volume[&volume].by_age.range(..=(born, Serial::LATEST));
+        let is_others = |id| self.families.by_id[id].head(head).is_none();
+        older.enumerate().all(|(count, (_, id))| count < LOCKS_MAX && is_others(id))
     }
 
     /// The tie of a caller to a lock of an ancestor, or of its own. `child` is the next in the line from that ancestor.

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use emberfs_types::{Errno, Instant, LockMode, LockOwner, Op};
+use emberfs_types::{Errno, Instant, LockMode, LockOwner, Op, Version};
 
 use crate::exits::run_both;
 use crate::families::{
@@ -204,6 +204,29 @@ fn the_child_of_a_holder_of_many_locks_in_another_volume_stops_with_them() {
     assert_eq!(data.call(child, write("stale")), Err(Errno::EIO));
 }
 
+/// `FB3`.
+#[test]
+fn a_server_that_is_older_than_its_parents_many_locks_does_not_stop_with_them() {
+    let mut locks = Rig::large();
+    let mut data = locks.second_shard();
+    let (holder, file) = (locks.create(D), data.create(D));
+    let server = locks.fork(holder);
+    run_both(&mut locks, &mut data, SECOND / 10);
+    let mut younger = Vec::new();
+    for owner in 0..100 {
+        locks.call(holder, set(LockOwner::Range(owner), LockMode::Shared)).unwrap();
+        younger.extend([0, 99].contains(&owner).then(|| locks.fork(holder)));
+    }
+    let worker = locks.fork(server);
+    locks.isolate(&[D]);
+    run_both(&mut locks, &mut data, 4 * SECOND);
+    let works = [server, worker, holder, younger[0], younger[1]].map(|Open { pid, .. }| {
+        let open = Open { pid, handle: data.new_handle(), ..file };
+        data.call(open, Op::Open { access: 6 }).is_ok()
+    });
+    assert_eq!(works, [true, true, false, false, false]);
+}
+
 /// `TL3v`.
 #[test]
 #[should_panic(expected = "a member has escaped")]
@@ -217,4 +240,35 @@ fn known_bug_the_child_of_a_sharer_that_no_daemon_has_seen_is_not_fenced() {
     rig.inherited.clear();
     lose_locks(rig, Fault::Crash);
     assert!(is_fenced(rig, child), "a member has escaped");
+}
+
+/// `FB1`.
+#[test]
+#[should_panic(expected = "a new worker is fenced")]
+fn known_bug_an_orphaned_server_stops_for_as_long_as_a_stranger_keeps_a_lost_lock() {
+    let rig = &mut Rig::new();
+    let (holder, shell) = (rig.create(D), rig.create(D));
+    take(rig, holder, Kind::Flock);
+    let server = orphan_of(rig, shell);
+    lose_locks(rig, Fault::Cut);
+    rig.run(10 * SECOND);
+    let worker = rig.fork(server);
+    assert!(!is_fenced(rig, worker), "a new worker is fenced");
+}
+
+/// `FB4`.
+#[test]
+#[should_panic(expected = "a worker is fenced")]
+fn known_bug_at_version_5_a_reload_makes_a_stray_of_a_worker_that_could_get_no_mark() {
+    let rig = &mut Rig::new();
+    rig.set_version(Version::V5);
+    *rig.kernel.unmarked.lock().unwrap() = Some(Vec::new());
+    let (holder, server) = (rig.create(D), rig.create(D));
+    take(rig, holder, Kind::Flock);
+    let worker = rig.fork(server);
+    take(rig, worker, Kind::Fcntl);
+    rig.call(worker, set(LockOwner::Range(1), LockMode::Unlocked)).unwrap();
+    rig.reload(D);
+    lose_locks(rig, Fault::Cut);
+    assert!(!is_fenced(rig, worker), "a worker is fenced");
 }
