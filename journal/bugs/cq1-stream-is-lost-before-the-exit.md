@@ -16,3 +16,7 @@ Those hooks and `fcloseall` flush first, and note a loss for the check of the ex
 ## Test
 
 Cases CQ1a and CQ1b.
+
+## Attack
+
+An independent check tried eleven more ways to end a stream or a program. `_exit`, `quick_exit`, `pthread_exit`, `fcloseall` and an `atexit` handler were checked. The other six were not: [RA1](ra1-exec-forgets-a-lost-stream.md) and [RA2](ra2-seek-drops-a-stream.md).

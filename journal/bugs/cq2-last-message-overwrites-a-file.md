@@ -16,3 +16,7 @@ That costs one `statx` at each program's start. We also polled for room in a ful
 ## Test
 
 Case CQ2.
+
+## Attack
+
+An independent check read the change, ran programs with a closed standard error and a failed `freopen` of it, and found nothing.

@@ -17,3 +17,7 @@ Refusing every lock until a change had failed would have been simpler. But a pro
 ## Test
 
 Case CT1.
+
+## Attack
+
+An independent check read the change, and ran case CT1 with the library of release 0.6. It found nothing. The fix is the node's, and needs no new library.

@@ -17,3 +17,7 @@ So a program that loses a buffer with `EIO` on NFS or another FUSE mount is kill
 ## Test
 
 Case CT2.
+
+## Attack
+
+An independent check compared ordinary programs with and without the library, on files, pipes, terminals and `/proc`. The last gave a needless kill, [RA3](ra3-foreign-stream-kills.md). Case CT2 also passes with a daemon of release 0.6.

@@ -15,3 +15,7 @@ There is one `kill`, and its type says that it does not return. If the signal ha
 ## Test
 
 Cases CT3a and CT3b.
+
+## Attack
+
+An independent check read the change, ran case CT3a again, and found nothing.

@@ -22,3 +22,7 @@ That limit stays, and is no loss that a status could report. `exit` does not wai
 ## Test
 
 Case KN3, and `an_error_stands_only_for_the_changes_in_its_own_volume`.
+
+## Attack
+
+An independent check read what each release does to the other's word, and found no loss that 0.6 would have reported. Case KN3 passes with a daemon of release 0.6, and needs the new library.

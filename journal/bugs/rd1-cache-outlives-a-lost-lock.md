@@ -26,3 +26,7 @@ A cached call reads one more word, in a line that it read already. A lock's gran
 ## Test
 
 Cases RD1a and RD1b, and `a_holders_cache_of_another_volume_ends_before_its_lock_passes_on`.
+
+## Attack
+
+An independent check read the change, and ran both cases with the library of release 0.6. They pass, since the node revokes everything. That library ignores the bound, so it is still exposed while its daemon is paused.

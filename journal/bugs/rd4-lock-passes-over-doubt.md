@@ -19,3 +19,8 @@ While a volume is down, a lock in another stays held if its last holder has an u
 ## Test
 
 Case RD4, and `a_lock_is_kept_for_as_long_as_its_holders_write_to_another_volume_is_in_doubt`. That replaces a test which demanded the bug, against the manual.
+
+## Attack
+
+An independent check looked for stuck locks, and found two: [RA4](ra4-old-write-keeps-every-lock.md) and [RA5](ra5-lock-outlasts-a-removed-volume.md). A `close` and an exit still return within about a second, and a reload keeps the wait.
+It agrees that the old test was wrong. The new one is stricter: it has three faults for one, and still demands that the lock passes on in the end.

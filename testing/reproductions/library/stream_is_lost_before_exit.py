@@ -2,6 +2,7 @@
 """Small C programs under the library each put a line into a stream on the mount. Their node is cut off, and they return 0.
 
 Without a VARIANT they first call `fclose`, `freopen` or `rewind`. With `descriptors` one has used up its descriptors, and just returns.
+With `exec` or `daemon` it calls that after `fclose`. Any other VARIANT lists the functions that they call first, with commas.
 Right: a program that exits with 0 has its line in its file. In the control the same cut meets a program that only returns.
 """
 
@@ -13,6 +14,7 @@ import rig
 
 SOURCE = r"""
 #include <fcntl.h>
+#include <mntent.h>
 #include <stdio.h>
 #include <string.h>
 #include <unistd.h>
@@ -20,14 +22,29 @@ SOURCE = r"""
 
 int main(int count, char **words) {
     char byte;
+    fpos_t start;
     FILE *stream = fopen(words[2], "w+");
-    if (!stream || fputs("mail\n", stream) < 0)
+    if (!stream || fgetpos(stream, &start) || fputs("mail\n", stream) < 0)
         return 1;
     while (IS("descriptors") && open("/dev/null", O_RDONLY) >= 0) {}
     if (write(2, "r", 1) != 1 || read(0, &byte, 1) < 0)
         return 1;
-    if (IS("fclose"))
+    if (IS("fclose") || IS("exec") || IS("daemon"))
         fclose(stream);
+    if (IS("exec"))
+        return execlp("true", "true", NULL);
+    if (IS("daemon"))
+        return daemon(0, 0);
+    if (IS("fseek"))
+        return fseek(stream, 0, SEEK_SET), 0;
+    if (IS("fsetpos"))
+        return fsetpos(stream, &start), 0;
+    if (IS("setbuf"))
+        return setbuf(stream, NULL), 0;
+    if (IS("setvbuf"))
+        return setvbuf(stream, NULL, _IONBF, 0), 0;
+    if (IS("endmntent"))
+        return endmntent(stream), 0;
     if (IS("freopen") && !freopen("/dev/null", "w", stream))
         return 1;
     if (IS("rewind"))
@@ -42,7 +59,7 @@ def case() -> tuple[bool, str]:
     cluster.volume("v", primary=2, replicas="1,3")
     Path("job.c").write_text(SOURCE)
     rig.must("cc -O2 -o job job.c")
-    names = ["plain"] if rig.CONTROL else [rig.VARIANT] if rig.VARIANT else ["fclose", "freopen", "rewind"]
+    names = ["plain"] if rig.CONTROL else rig.VARIANT.split(",") if rig.VARIANT else ["fclose", "freopen", "rewind"]
     jobs = {}
     for name in names:
         command = f"ulimit -n 1024; exec emberfs exec ./job {name} {cluster.mount(1)}/v/{name}"

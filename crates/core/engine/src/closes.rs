@@ -6,7 +6,8 @@
 //! An exit's close cannot fail, since nobody would see that. The library *checks* the exit first.
 //! A process that has deferred calls *pays* for them with much the same check.
 //!
-//! The release of a lock waits in the same way for its holder's changes in other volumes, but without a deadline.
+//! The release of a lock waits in the same way for its holder's changes in other volumes. It has no deadline if they
+//! may have been made under the lock.
 
 use emberfs_types::{
     Answer, CALL_DEADLINE, CallId, EioCause, FileId, Handle, Instant, Journal, LATE, Position,
@@ -16,6 +17,7 @@ use emberfs_types::{
 use crate::callers::ChangeNumber;
 use crate::fencing::Unconfirmed;
 use crate::message::RequestId;
+use crate::namespace::Row;
 use crate::stalls::Stall;
 use crate::{Engine, Output};
 
@@ -45,6 +47,8 @@ pub struct CommitWait {
     /// That other volume.
     pub volume: VolumeId,
     pub(crate) process: ProcessId,
+    /// When the lock was taken.
+    pub(crate) since: ChangeNumber,
     /// The pending change that holds the release meanwhile, and the lock's volume.
     pub(crate) holds: (ChangeNumber, VolumeId),
 }
@@ -139,7 +143,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Lets a release go on. The process's next one need not ask here, if it has nothing left in this volume.
     fn end_commit_wait(
         &mut self,
-        CommitWait { volume, process, holds }: CommitWait,
+        CommitWait { volume, process, holds, .. }: CommitWait,
         close: &Close,
     ) {
         let may_write = self.writers.handles().has_any_of(process, volume)
@@ -184,7 +188,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         let began =
             behind.filter(|_| is_silent).map_or(close.began, |it| it.began().min(close.began));
         let deadline = cutoffs.max().unwrap_or_default().min(began + CALL_DEADLINE);
-        if matches!(waiter, Waiter::Release(_)) && !left.is_empty() {
+        if let Waiter::Release(CommitWait { since, .. }) = *waiter
+            && left.iter().any(|&(volume, _)| self.may_yet_change_under_lock(volume, since))
+        {
             // The change may yet be made, however late it is. Nobody waits for this answer.
             self.shared.wake_soon();
             return None;
@@ -225,6 +231,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             }
             _ => Ok(Reply::Done),
         })
+    }
+
+    /// Whether a volume's uncommitted changes may have been made under a lock, and can still take effect.
+    fn may_yet_change_under_lock(&self, volume: VolumeId, since: ChangeNumber) -> bool {
+        self.routes[&volume].may_have_returned_since(since)
+            && !self.namespace.row(volume).is_some_and(Row::is_removed)
     }
 
     /// Whether a volume still has a change that a close waits for.

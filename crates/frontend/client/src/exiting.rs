@@ -8,6 +8,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::Ordering::SeqCst;
 
 use emberfs_types::{Errno, Lock};
+use rustix::fs::fstatfs;
 
 use crate::connection::{CHANNELS_MAX, ChannelSlot};
 use crate::hidden::LOCK_OWNERS;
@@ -21,6 +22,9 @@ const MESSAGE: &[u8] = b"emberfs: killed in place of exiting with 0, since a cha
 /// Waits until the process's changes are committed, and fails if one is lost or stays in doubt.
 pub fn confirm_changes() -> Result<(), Errno> {
     let Some(process) = Process::get() else { return Ok(()) };
+    if process.has_lost_stream.load(SeqCst) {
+        return Err(Errno::EIO);
+    }
     let is_unconfirmed = |&index: &usize| {
         let known = process.channels.get(index).map_or(Some(false), ChannelSlot::has_unconfirmed);
         known.unwrap_or_else(|| LOCK_OWNERS[index].is_kept())
@@ -40,8 +44,7 @@ pub fn confirm_changes() -> Result<(), Errno> {
 /// Comes last in an exit. Any status but 0 tells of a failure already, and is kept unless a debt is lost.
 pub fn check_exit(status: i32) {
     debts::pay_for_good();
-    let has_lost_stream = || Process::get().is_some_and(|it| it.has_lost_stream.load(SeqCst));
-    if is_success(status) && (has_lost_stream() || confirm_changes().is_err()) {
+    if is_success(status) && confirm_changes().is_err() {
         kill(MESSAGE);
     }
 }
@@ -75,7 +78,7 @@ pub fn flush_streams() -> Option<i32> {
 /// Notes that a stream's buffer is lost with `errno`, in a call whose error a program cannot see or seldom looks at.
 pub fn note_failed_flush(fd: BorrowedFd) {
     sys::preserving_errno(|| {
-        if means_loss(sys::errno()) && may_be_on_any_mount(fd) {
+        if means_loss(sys::errno()) && may_be_on_any_mount(fd) && !is_foreign(fd) {
             Process::get().inspect(|it| it.has_lost_stream.store(true, SeqCst));
         }
     });
@@ -103,4 +106,9 @@ const fn means_loss(errno: i32) -> bool {
 /// The mount of a stream's file may have ended, and then nothing tells it from another file system's.
 fn may_be_on_any_mount(fd: BorrowedFd) -> bool {
     crate::io::is_on_mount(fd) || cached_stat(fd).is_none_or(|it| may_be_on_mount(&it))
+}
+
+/// Whether a file's file system says that it is of another kind. Those of `/proc` and `/sys` refuse some writes with `EIO`.
+fn is_foreign(fd: BorrowedFd) -> bool {
+    !crate::io::is_on_mount(fd) && fstatfs(fd).is_ok_and(|it| it.f_type != libc::FUSE_SUPER_MAGIC)
 }

@@ -123,6 +123,17 @@ unsafe fn flush(stream: *mut FILE) -> Option<c_int> {
     }
 }
 
+/// Makes a call that would flush a stream, and cannot report an error.
+unsafe fn after_flush(stream: *mut FILE, next: impl FnOnce() -> c_int) -> c_int {
+    _ = unsafe { flush(stream) };
+    next()
+}
+
+/// Makes a call that would flush a stream, and stop at an error that few programs look at.
+unsafe fn if_flushed(stream: *mut FILE, next: impl FnOnce() -> c_int) -> c_int {
+    unsafe { flush(stream) }.map_or_else(next, |errno| fail(errno).into())
+}
+
 /// Copies a descriptor to a number of the program's choice.
 fn duplicate_to(old: c_int, new: c_int, next: impl FnOnce() -> c_int) -> c_int {
     let copy = calls::duplicate(old, Number::Exactly(new), next);
@@ -140,10 +151,13 @@ hook!(freopen | freopen64(path: *const c_char, mode: *const c_char, stream: *mut
     calls::number_chosen(number_of(stream));
     stream
 });
-hook!(rewind(stream: *mut FILE) -> c_int, |next| {
-    _ = flush(stream);
-    next()
-});
+hook!(rewind(stream: *mut FILE) -> c_int, |next| after_flush(stream, next));
+quiet_hook!(fseek | fseeko | fseeko64(stream: *mut FILE, offset: i64, whence: c_int) -> c_int, |next| if_flushed(stream, next));
+quiet_hook!(fsetpos | fsetpos64(stream: *mut FILE, position: usize) -> c_int, |next| if_flushed(stream, next));
+quiet_hook!(setvbuf(stream: *mut FILE, buffer: usize, mode: c_int, size: usize) -> c_int, |next| if_flushed(stream, next));
+quiet_hook!(setbuf(stream: *mut FILE, buffer: usize) -> c_int, |next| after_flush(stream, next));
+quiet_hook!(setbuffer(stream: *mut FILE, buffer: usize, size: usize) -> c_int, |next| after_flush(stream, next));
+quiet_hook!(endmntent(stream: *mut FILE) -> c_int, |next| after_flush(stream, next));
 hook!(fcloseall() -> c_int, |next| {
     let (error, closed) = (calls::flush_streams(), next());
     error.map_or(closed, |errno| fail(errno).into())

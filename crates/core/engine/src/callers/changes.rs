@@ -185,6 +185,12 @@ impl PendingChanges {
         self.lock().next
     }
 
+    /// A number that is below every later [`Self::next`], and below no earlier one.
+    pub fn mark(&self) -> ChangeNumber {
+        let next = &mut self.lock().next;
+        std::mem::replace(next, ChangeNumber(next.0 + 1))
+    }
+
     /// Notes that a process has exited, or has `closed` a locked file.
     pub fn abandon(&self, process: ProcessId, closed: Option<FileId>) {
         for change in self.lock().changes.values_mut().filter(|it| it.process == process) {

@@ -70,7 +70,7 @@ impl Hold {
         let writers = [releaser, tenure.taker, tenure.opener.unwrap_or(releaser)];
         for (process, volume) in changes.written_outside(&writers, locks) {
             let number = changes.begin(releaser, volume, false).expect("no caller is looked for");
-            let wait = CommitWait { volume, process, holds: (number, locks) };
+            let wait = CommitWait { volume, process, since: tenure.since, holds: (number, locks) };
             shared.outputs.push_back(Output::AwaitCommit(wait));
         }
         Self::Changes(tenure, changes.next())
@@ -110,6 +110,7 @@ impl Route {
     ) -> bool {
         let Pending { id, ref call, role, .. } = *pending;
         let (process, changes) = (call.caller.process, shared.callers.changes());
+        self.quiet_since.take_if(|_| matches!(call.arrival, Arrival::Logged(_)));
         let tenure = self.tenure_ended_by(call, id.is_none());
         let shares_lock = is_close(call, role)
             && (call.handle.is_some_and(|it| self.holdings.has_lock_through(call.file.inode, it))
@@ -140,6 +141,11 @@ impl Route {
             abandon_at_close(call, writers, shared);
         }
         pending.take_place(tenure, shared)
+    }
+
+    /// Whether a change may have returned to a process here during a tenure that began `since`.
+    pub fn may_have_returned_since(&self, since: ChangeNumber) -> bool {
+        self.quiet_since.is_none_or(|mark| since <= mark)
     }
 
     /// Takes the daemon's answer to a [`Drain`].

@@ -263,6 +263,7 @@ impl Route {
         self.note_wait(pending, answer == Err(Errno::EIO), shared);
         let Pending { id, ref call, role, .. } = *pending;
         self.note_failure(call, &answer, writers.handles());
+        self.quiet_since.take_if(|_| answer.is_ok() && super::barriers::is_change(&call.op));
         self.callbacks.note_call(call, role, shared.now);
         match (&call.op, call.handle, &answer) {
             (Op::Create(_), Some(handle), &Ok(Reply::Found(file, _))) => {

@@ -198,6 +198,28 @@ fn a_lock_is_kept_for_as_long_as_its_holders_write_to_another_volume_is_in_doubt
     }
 }
 
+/// `RA4`. The first lock was taken before the write, and the second well into the outage.
+#[test]
+fn a_write_in_doubt_does_not_keep_a_later_lock() {
+    for (node, away) in [(A, &[A][..]), (D, &[D]), (D, &[B, C])] {
+        let (mut locks, mut data, first, writer) = holder_and_writer(node);
+        data.isolate(away);
+        data.call(writer, write("new")).unwrap();
+        run_both(&mut locks, &mut data, LONG);
+        locks.begin(first, set(LockMode::Unlocked));
+        run_both(&mut locks, &mut data, Duration::from_secs(2));
+        let second = Open { pid: first.pid, ..locks.create(node) };
+        locks.call(second, set(LockMode::Exclusive)).unwrap();
+        locks.begin(second, set(LockMode::Unlocked));
+        run_both(&mut locks, &mut data, LONG);
+        let answers = [first, second].map(|holder| {
+            let rival = locks.open(B, holder.file);
+            locks.call(rival, set(LockMode::Exclusive))
+        });
+        assert_eq!(answers, [Err(Errno::EAGAIN), Ok(Reply::Done)], "{node}");
+    }
+}
+
 /// `RD1`. In the second round the node hears of the loss.
 #[test]
 fn a_holders_cache_of_another_volume_ends_before_its_lock_passes_on() {
