@@ -22,3 +22,8 @@ And any compaction filter makes RocksDB rewrite tables that are 30 days old (AT3
 **Tests.** `deleting_goes_on_while_a_compaction_has_no_room_and_then_gives_it_some` and `a_store_stops_although_its_checkpoints_are_behind_a_compaction_that_has_no_room`.
 
 **Cost.** One thread. While compactions rest, level 0 grows by a table for each checkpoint, and reads slow down. Each failed attempt fills the disk for about a second.
+
+## Attack
+
+An independent check had another program fill and free three small disks at random, for 100 s on tmpfs and again on ext4. Mail came and went, and daemons were killed or reloaded 25 times.
+Compactions rested 26 times. No call hung, and the cluster was healthy within a second of getting its room. After a crash of all nodes, no confirmed file or removal was lost, and `fsck` found the copies equal.

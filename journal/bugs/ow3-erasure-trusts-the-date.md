@@ -8,3 +8,7 @@ A round now first dates such packs to the present, durably, and does so again be
 A list of the packs to wait for would need no clock, but it would need a new format.
 
 The case is OW3. The earlier rounds' dates have no test.
+
+## Attack
+
+An independent check read the change for a pack that is dated again during its repack, and found that it keeps its owner. Case OW3 fails without the fix. It watches for 20 s where the first script took 30 s, so a very slow machine can hide the bug, but cannot fail the case.

@@ -607,7 +607,7 @@ const OVER_QUOTA: &str = "Disk quota exceeded";
 /// The text of `ENFILE` begins with this too.
 const NO_DESCRIPTOR: &str = "Too many open files";
 
-fn lacks_descriptor(error: &io::Error) -> bool {
+pub fn lacks_descriptor(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
 }
 

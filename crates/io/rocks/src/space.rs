@@ -26,6 +26,7 @@ use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use serde::{Deserialize, Serialize};
 
 use crate::config::{Config, Sizes};
+use crate::disk::lacks_descriptor;
 
 pub const BALLAST: &str = "ballast";
 const PROBE: &str = "probe";
@@ -248,8 +249,10 @@ impl SpaceMonitor {
                 file.set_len(len)
             }
         });
-        if let Err(error) = resized {
-            tracing::warn!(%error, "cannot hold back room for digesting the journal");
+        match resized {
+            Err(error) if lacks_descriptor(&error) => return,
+            Err(error) => tracing::warn!(%error, "cannot hold back room for digesting the journal"),
+            Ok(()) => {}
         }
         self.reserved = len;
         self.measure();
@@ -263,8 +266,11 @@ impl SpaceMonitor {
     }
 
     fn allocate_ballast(&mut self) {
-        if let Err(error) = allocate(&self.dir.join(BALLAST), self.sizes.ballast) {
-            tracing::warn!(%error, "cannot hold back room for a full disk");
+        match allocate(&self.dir.join(BALLAST), self.sizes.ballast) {
+            // Only this failure passes, so the next refresh tries again.
+            Err(error) if lacks_descriptor(&error) => return,
+            Err(error) => tracing::warn!(%error, "cannot hold back room for a full disk"),
+            Ok(()) => {}
         }
         self.has_ballast = true;
         self.measure();

@@ -150,6 +150,10 @@ impl Writeback {
         self.changed.notify_one();
     }
 
+    pub fn has_stopped(&self) -> bool {
+        lock(&self.state).stopped
+    }
+
     /// Makes every write that has been noted durable.
     pub fn sync(&self) {
         self.sync_with(File::sync_data);
