@@ -480,8 +480,13 @@ impl Config {
     pub fn runtime_dir(&self) -> PathBuf {
         self.runtime_dir.clone().unwrap_or_else(|| {
             let spare = Some(self.spare_runtime_dir()).filter(|dir| dir.exists());
-            spare.unwrap_or_else(|| self.default_runtime_dir_in("/dev/shm"))
+            spare.unwrap_or_else(|| self.runtime_dir_in_dev_shm())
         })
+    }
+
+    /// The default runtime directory, unless the spare one exists.
+    pub fn runtime_dir_in_dev_shm(&self) -> PathBuf {
+        self.default_runtime_dir_in("/dev/shm")
     }
 
     /// Stands in for the default runtime directory while it exists. Only root can make it, and a
