@@ -75,8 +75,10 @@ Two fixes were weighed and not built:
 It also judged the changed tests:
 
 - **The oracle** now demands a fence for every orphan, which is stricter. Its excuses for strays are wider than the rule: one failed mark excuses all of a node's locks, and no excuse ends.
-  A trial excused only the failed mark's own locks, and ended the excuse with any lock that is not shared. It found no needless error in the sweep below. It is not kept, since it was tried on too few seeds to be safe in CI.
+  A trial excused only the failed mark's own locks, and ended the excuse with any lock that is not shared. It failed one of 3,600 seeds, 13362, which passes without it. Nobody has found out whether that error is within the rule, so the trial is not kept.
   To end the excuse at a shared lock's unlock was wrong: a lost one gains strays until its file is closed.
 - **The workers' dates** had been wrong, and the new ones are too, since workers are replaced during a run. They matter only under a lock whose holders could not all be followed. A real worker that is born under such a lock does get the error, and FB1 lists that.
 - **48 pids** leave room for the sessions, which keep their leaders' pids. They are still reused within a run.
 - **`stranger_orphaned_between_two_locks`** had been born under the other shapes' locks, which now makes it a member. Set up first, it tests what it did before.
+
+It ran 4,800 more `--forking` seeds, 9,000 to 13,799, and had that trial's oracle from 10,200. No member escaped. Seed 10838 fails with either oracle, with `ENFILE` (FB5, open). The seeds from 13,800 to 20,000 were not run.
