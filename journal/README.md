@@ -214,6 +214,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [The fourteenth check of the promises, and the bugs that were planted for the audit](checks/promise-check-14.md)
 - [The fifteenth check: clients, handles, the standby, and why waits for locks fail](checks/promise-check-15.md)
 - [The sixteenth check: release 0.6, on one machine and on 48](checks/promise-check-16.md)
+- [The seventeenth check: the start of release 0.7](checks/promise-check-17.md)
 - [Release 0.6 on 24 separate machines](checks/24-machines.md)
 - [Failed changes, the end of a watch, and the library's own close](checks/failed-changes-and-ended-watches.md)
 - [An attack on backups, the trash, and the upgrade from release 0.3](checks/backups-trash-and-upgrade.md)
@@ -893,3 +894,28 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [VL1. A `flock` that an upgrade had lost came back in a takeover](bugs/vl1-dropped-flock-comes-back.md)
 - [VL4. Two readers that tried to upgrade a `flock` never got it](bugs/vl4-failed-upgrade-keeps-its-flock.md)
 - [J8. A handover just after a heartbeat fenced a guest's opener](bugs/j8-handover-fences-an-opener.md)
+
+### After release 0.6
+
+- [CQ1. A stream's buffer was lost before the exit, with status 0](bugs/cq1-stream-is-lost-before-the-exit.md)
+- [CQ2. The library's last message overwrote a synced file](bugs/cq2-last-message-overwrites-a-file.md)
+- [CT1. A failed lock used up the error of a lost write](bugs/ct1-lock-uses-up-an-error.md)
+- [CT2. A stream's buffer was lost with status 0](bugs/ct2-stream-outlives-its-mount.md)
+- [CT3. A container's first process was not killed](bugs/ct3-first-process-is-not-killed.md)
+- [DA1. A rollback and a second upgrade cost a sound node its marks](bugs/da1-false-alarm-after-a-rollback.md)
+- [DK1. An image that booted an earlier release wiped its watermark](bugs/dk1-old-release-wipes-the-watermark.md)
+- [DK3. Without room for a second journal, a node never came back](bugs/dk3-no-room-for-a-second-journal.md)
+- [DK4. Four new journals hid a rollback](bugs/dk4-forgotten-journal.md)
+- [DK5. A damaged note hid a rollback](bugs/dk5-damaged-note.md)
+- [DK7. A snapshot with memory was never noticed](bugs/dk7-snapshot-with-memory.md)
+- [DK9. `status` advised `accept-loss` while the volume was recovering](bugs/dk9-loss-accepted-too-soon.md)
+- [KN3. An error in one volume hid a loss in another](bugs/kn3-error-hides-another-volumes-loss.md)
+- [RA1. An `exec` forgot a lost stream](bugs/ra1-exec-forgets-a-lost-stream.md)
+- [RA2. More calls dropped a stream's buffer, with status 0](bugs/ra2-seek-drops-a-stream.md)
+- [RA3. An error in `/proc` killed a program at its exit](bugs/ra3-foreign-stream-kills.md)
+- [RA4. One write in doubt kept every later lock of its process](bugs/ra4-old-write-keeps-every-lock.md)
+- [RA5. A lock was kept over a write to a removed volume](bugs/ra5-lock-outlasts-a-removed-volume.md)
+- [RD1. A process that had lost a lock went on reading from its cache](bugs/rd1-cache-outlives-a-lost-lock.md)
+- [RD4. A lock passed on over a write with an unknown outcome](bugs/rd4-lock-passes-over-doubt.md)
+- [TC1g. A clone with the same firmware UUID was the same server](bugs/tc1g-clone-with-the-same-uuid.md)
+- [TC1i. A replaced server gave stale reads, if its session had been inherited](bugs/tc1i-inherited-session-of-a-replaced-server.md)

@@ -147,3 +147,16 @@ Later, 120 restarts of node 4, at random moments after that restore, all listed 
 
 `a_full_disk_gives_enospc…` waited in vain, once, for the primary to say that node 2's disk was full. The three nodes share one small disk. Node 2's log showed it full, and ample again half a second later, while nodes 1 and 3 stayed full.
 Each node adds the room that it can reclaim, and has its own hysteresis, so the primary was right. The test now demands that the primary names at least one replica, and exactly those that call their own disks full.
+
+## Thirteen long tests in one run
+
+A full run took 2.4 times as long as usual, and failed an audit, both random-fault tests and eleven `posix` scenarios. All eleven were killed at their limit of 480 s, and none gave a wrong answer.
+They start first, and each keeps three nodes polling. An independent check timed a lone `link` at 0.42 ms on idle cores, and 5 ms beside busy loops, or 1.4 ms without polling. So a machine that is short of processors explains them.
+That run recorded nothing about its machine, so this is inferred. `make test` now prints the stolen time, the pressure and any leftovers before and after the cluster tests. No limit has changed, and polling is as it was.
+
+## Three failures beside a load average of 170
+
+- **Port 993.** TLS between the mail tests' servers also turned on `imaps`, so two such tests at once wanted one port. The tests' configuration now turns that listener off.
+- **The rule `moved` of the audit**, once. A directory had just been moved when an `open` through it began, and its node was then paused for 5 s, during which the directory was removed. The `open` gave `ESTALE`.
+  We infer that the move had used up the kernel's one retry, as in F8-race. It takes a pause in the middle of the retry, which lasts under a millisecond on a quiet machine. It is not fixed.
+- **Cases DF2a and DF2b** failed every time, [for a new `poll`](bugs/cq2-last-message-overwrites-a-file.md).
