@@ -731,6 +731,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [ML11. With mdbox, a fault undid an `EXPUNGE` that had got OK](bugs/ml11-signal-undoes-expunge.md)
 - [ML12. At a volume's quota, one UID was given to two messages, and mail was lost](bugs/ml12-quota-reuses-uids.md)
 - [MB1. At a quota of bytes, users cannot open or delete their mail](bugs/mb1-quota-stops-deleting.md)
+- [MB4. With Dovecot 2.4, a routed IMAP session could wait for a reply for ever](bugs/mb4-proxy-holds-replies.md)
 - [KN20. The Dovecot examples passed passwords in the clear, and took mail from anyone](bugs/kn20-dovecots-in-the-clear.md)
 - [PC2. After a return to a backup, Dovecot gave used UIDs to new mail](bugs/pc2-uids-are-given-again.md)
 - [RL8c. Sieve skipped a filter if `dovecot-lda` began before the mount existed](bugs/rl8c-lda-on-a-bare-mount-point.md)

@@ -38,6 +38,6 @@ We have not measured that on a quiet machine, or its effect on throughput. A mai
 ## Attack
 
 An independent check upgraded three servers from the examples of 0.6 as the changelog says, and then replaced the certificate as the manual says, with Dovecot 2.3 and 2.4. After each step on each server, it delivered and logged in through all three.
-All of that worked, but for one timeout with 2.4, a second after a restart. It did not come back in three more runs, and we do not know its cause.
+All of that worked, but for one timeout with 2.4, a second after a restart. It did not come back in three more runs. It may have been [MB4](bugs/mb4-proxy-holds-replies.md).
 
 It also filled a server's login processes for over 15 s. `watch.py` killed no worker, since Dovecot drops the waiting connections after 10 s, which counts as an answer from a busy server.

@@ -68,7 +68,8 @@ function auth_passdb_lookup(request)
     -- Without destuser the recipient would lose its domain, and Sieve would send no vacation reply.
     fields.ssl, fields.port, fields.destuser = "yes", LMTP_PORT, request:var_expand("%{original_user}")
   else
-    fields.starttls, fields.port = "yes", port_for(request)
+    -- With its multiplexing on top of TLS, Dovecot 2.4.1 now and then holds a reply back until the next one comes.
+    fields.starttls, fields.port, fields.proxy_no_multiplex = "yes", port_for(request), "y"
   end
   return dovecot.auth.PASSDB_RESULT_OK, fields
 end

@@ -46,3 +46,5 @@ An independent check deleted mail with no room, with 0.6 and with this release. 
 On full disks both releases went on listing the deleted messages. At `--quota-bytes` the cost is higher than "can include" suggests: [MB1](mb1-quota-stops-deleting.md).
 
 ML12a reads the inbox at the quota. Dovecot writes to a folder's log once more, two seconds after its last change, and on a fast machine that could have met the quota. So the case now lets it happen first. It still fails without the fix.
+
+A second check found the case as strict as before. The wait comes before the quota is set, and touches only the inbox, while the UIDs are judged in another folder. It still fails with 0.6.

@@ -17,3 +17,5 @@ Each procedure now runs the example's `skip-uids`. [The design](../skipping-uids
 ## Test
 
 Cases PC2a to PC2d run the three procedures as printed, and PC2a failed with the earlier manual. The guides' test runs the commands for a large site.
+
+The cases now copy the format's settings, and do not include them from the checkout. An independent check found them as strict as before: the text and its place are the same, and MB2's repeats do not reach them.

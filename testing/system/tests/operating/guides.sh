@@ -191,7 +191,7 @@ check_routing 2 4
 eval "$(guide mail.md '### After a return to a backup')" | grep -c '^Start the mail software'
 check_routing 3 4
 for user in $users; do
-    imap imaps://mail3/INBOX "$user" 'UID SEARCH ALL' | grep -qP 'SEARCH 1 2 1\d{6}$'
+    { echo "$user:"; imap imaps://mail3/INBOX "$user" 'UID SEARCH ALL' 2>&1; } | tee $work/reply | grep -qP 'SEARCH 1 2 1\d{6}$'
 done
 
 # Arguments and exit codes must survive the remote shell, and a drained node must not be chosen.
