@@ -677,6 +677,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [TH11. Sound nodes were fenced when a thin copy won the election](bugs/th11-thin-winner-fences-sound-nodes.md)
 - [CR3, CR4, CR5, CR8. A thin copy won elections that a full copy could have won](bugs/cr3-thin-copy-wins.md)
 - [CR10. `node drain` succeeded while a thin copy was being filled in](bugs/cr10-drain-ends-during-a-fill-in.md)
+- [TA1. A claim that a cut had wasted was never repeated](bugs/ta1-wasted-claim.md)
 - [MA3. The manual's way to hand Postfix's mail to Dovecot bounced all of it](bugs/ma3-postfix-by-lmtp.md)
 - [EX1. Dovecot dropped a waiting `EXPUNGE` or `STORE`](bugs/ex1-expunge-is-dropped.md)
 - [NL1, NL5, NL6. The Cyrus example shared what must stay on one server](bugs/nl1-cyrus-shares-too-much.md)

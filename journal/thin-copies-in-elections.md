@@ -40,3 +40,11 @@ One message, `Relay`, in version 6. Before that version T stands whenever its lo
 ## What remains
 
 As a last resort T still wins, with [the limits of TH11](bugs/th11-thin-winner-fences-sound-nodes.md#what-remains).
+
+## Attack
+
+An independent check found no lost write and no stale read. It ran the audit with faults aimed at the relay and the claim, and 17 takeovers in which the last writes
+had reached only T, and one of the three disks came back sound, old, empty or rotten. It found [one outage](bugs/ta1-wasted-claim.md), which is fixed.
+
+The first scripts of CR4, CR5 and CR8 demand that T wins, which was their trigger and not their verdict. They pass with that demand reversed and their limits unchanged.
+Cases TH11a to TH11d do not judge who wins, since a slow machine may rightly let T do so. `scenarios/thin_elections.rs` does.

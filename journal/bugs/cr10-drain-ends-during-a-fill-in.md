@@ -19,3 +19,8 @@ A thin copy whose node dies during the fill-in is reported only until the primar
 ## Test
 
 Case CR10.
+
+## Attack
+
+An independent check restarted the thin copy during the fill-in, moved the primary and cut that copy off, and brought the drained node back. Each drain ended, and only with three full copies.
+Drains of a spare node and of the thin copy's own node ended too.

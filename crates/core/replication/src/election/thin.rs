@@ -44,7 +44,8 @@ impl VolumeCopy {
     pub fn yields_to_full_copy(&self, cx: &Cx<'_>, own: &VoterState) -> bool {
         let all = self.takeover.pre_voters().chain([(cx.config.node, own)]);
         own.condition == Condition::Thin
-            && (self.takeover.claims_passed_on() < FAILED_CLAIMS_MAX || self.is_claim_unused())
+            && (self.takeover.claims_passed_on() < FAILED_CLAIMS_MAX
+                || self.is_claim_unused(cx.now))
             && all.clone().any(|(node, state)| {
                 state.condition > Condition::Thin
                     && !cx.health_of(node).stalled

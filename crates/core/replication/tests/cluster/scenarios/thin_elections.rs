@@ -136,3 +136,18 @@ fn a_thin_copy_leads_if_the_full_ones_need_each_others_votes_and_cannot_meet() {
     }
     expect_primary(&mut world, &[A, C], ms(15_000));
 }
+
+#[test]
+fn a_thin_copy_claims_again_if_a_cut_has_wasted_its_claim() {
+    for span in [200, 700, 1000, 2000, 8000] {
+        let mut world = with_thin_copy();
+        world.map_cuts.insert(C);
+        world.crash(A);
+        let is_claimed = |world: &mut World| world.map[&V].primary == C;
+        assert!(world.run_until(LEASE_TERM + ms(500), is_claimed).is_some());
+        world.cuts.insert((C, D));
+        world.run(ms(span));
+        world.cuts.clear();
+        expect_primary(&mut world, &[C], ms(5000));
+    }
+}
