@@ -43,8 +43,9 @@ As a last resort T still wins, with [the limits of TH11](bugs/th11-thin-winner-f
 
 ## Attack
 
-An independent check found no lost write and no stale read. It ran the audit with faults aimed at the relay and the claim, and 17 takeovers in which the last writes
+An independent check found no lost write and no stale read. It ran the audit twice with faults aimed at the relay and the claim, and 17 takeovers in which the last writes
 had reached only T, and one of the three disks came back sound, old, empty or rotten. It found [one outage](bugs/ta1-wasted-claim.md), which is fixed.
+In one audit five waits for a lock gave `EIO` while three of five servers were down. That fits W21, but was not traced.
 
 The first scripts of CR4, CR5 and CR8 demand that T wins, which was their trigger and not their verdict. They pass with that demand reversed and their limits unchanged.
 Cases TH11a to TH11d do not judge who wins, since a slow machine may rightly let T do so. `scenarios/thin_elections.rs` does.
