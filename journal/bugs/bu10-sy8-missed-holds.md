@@ -33,3 +33,7 @@ A held volume without a primary is still removed (HA3). So is an unmarked one wh
 | Refuse if the mark cannot be read | `--destroy-files` exists to remove such volumes, in clusters without backups too. |
 | Go by the root volume's mark | A cluster need not back up that volume, and a hold in another does not mark it. |
 | Have each copy report its stored mark | That would do for a volume without a primary. It needs a new field in the nodes' summary, and has not been built. |
+
+## A refusal that looked needless
+
+We deleted the refusal of `hold add` at version 4, since no node of this release runs there. The original case then lost its held mail again: the command can be newer than the nodes. The refusal is back, and case BU10b shows it.

@@ -12,6 +12,7 @@ use chrono::SecondsFormat;
 use clap::{Args, Subcommand};
 use emberfs_admin::{Config, mounts};
 use emberfs_backup::{Holds, Repository};
+use emberfs_types::Version;
 use serde_json::{Value, json};
 
 use crate::backup::{Location, saved_path};
@@ -136,6 +137,10 @@ fn change(
         );
     }
     if let Some(cluster) = running.filter(|_| is_held) {
+        ensure!(
+            status::ask(&cluster.config.mount)?.protocol.in_use >= Version::OLDEST_RUNNABLE,
+            "the nodes run an older release, and may ignore holds. Finish the upgrade first"
+        );
         warn_of_another_repository(&cluster.config, url);
     }
     let holds = repository.set_holds(paths, is_held)?;
