@@ -93,6 +93,21 @@ tests:
             exp_annotations:
               summary: "2 of the volumes have had a thin copy in place of a full one for half an hour."
               action: "Run `emberfs status --cluster` on any server that is up. Runbook: Thin copies."
+  - name: a site that confirms alone gives one alert for all its volumes
+    interval: 1m
+    input_series:
+      - {series: 'emberfs_volume_one_site{instance="a", volume="1"}', values: 0x4 1x10}
+      - {series: 'emberfs_volume_one_site{instance="b", volume="1"}', values: 0x15}
+      - {series: 'emberfs_volume_one_site{instance="b", volume="2"}', values: 0x15}
+    alert_rule_test:
+      - {alertname: EmberfsOneSiteConfirms, eval_time: 4m}
+      - alertname: EmberfsOneSiteConfirms
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "1 of the volumes confirm new mail in one site or rack alone."
+              action: "Run `emberfs status --cluster` on any server that is up. Runbook: Thin copies."
   - name: a backup is overdue only if no copy knows of a recent one
     interval: 1m
     input_series:

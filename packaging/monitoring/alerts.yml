@@ -68,6 +68,13 @@ groups:
         annotations:
           summary: "{{ $value }} of the volumes have had a thin copy in place of a full one for half an hour."
           action: "Run `emberfs status --cluster` on any server that is up. Runbook: Thin copies."
+      - alert: EmberfsOneSiteConfirms
+        expr: count(max by (volume) (emberfs_volume_one_site) == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} of the volumes confirm new mail in one site or rack alone."
+          action: "Run `emberfs status --cluster` on any server that is up. Runbook: Thin copies."
       - alert: EmberfsMapDown
         expr: max(emberfs_map_up) == 0
         for: 5m

@@ -29,6 +29,12 @@ const UNREPAIRABLE: &str = "Some blocks are damaged on every copy that can be re
 const BARE_PRIMARY: &str = "Old mail gives EIO, because the primary cannot reach its slow disk, and no \
     other copy has taken over. Bring back a disk or a node.";
 
+const ONE_SITE: &str = "One site or rack confirms new mail alone, since the copy elsewhere is away, \
+    sick or behind. Its loss would cost that mail. Bring that copy back.";
+
+const ONE_FULL_COPY: &str = "Only the primary is known to have the old mail, since the one other copy \
+    that works is thin. Bring back a full copy, and keep the disks of those that are away.";
+
 /// Commands recognize these two in a [summary](crate::summary::Summary), so their words must stay.
 pub(crate) const MAP_NOT_LOADED: &str =
     "This node has not loaded the map yet. Check etcd, and `map` in the configuration.";
@@ -393,7 +399,7 @@ impl Status {
                     .into(),
             );
         }
-        risks.extend(thin_seat(copy));
+        risks.extend(thin_seat(copy).into_iter().chain(beside_thin_copy(copy)));
         if copy.out_of_space {
             risks.push(
                 "Fewer than two copies have free space, so writes fail. Delete files, or enlarge the disks."
@@ -464,6 +470,18 @@ fn thin_seat(copy: &VolumeStatus) -> Option<String> {
     Some(format!(
         "A thin copy has node {owner}'s seat. {advice}, and see \"Thin copies\" in the runbook."
     ))
+}
+
+/// What a volume risks by going on after a second fault, which only a thin copy lets it do.
+fn beside_thin_copy(copy: &VolumeStatus) -> impl Iterator<Item = String> {
+    let is_served = copy.role == RoleName::Primary && copy.waiting_for.is_none();
+    let mut others = copy.replicas.iter().filter(|it| copy.joining != Some(it.node));
+    let has_second = others.any(|it| it.live && it.trusted && !it.thin && !it.bare);
+    let risks = [
+        (copy.confirms_in_one_site, ONE_SITE),
+        (copy.thin_seat.is_some() && !has_second, ONE_FULL_COPY),
+    ];
+    risks.into_iter().filter(move |it| is_served && it.0).map(|it| it.1.into())
 }
 
 /// Why some of a volume's files give `EIO`, although it is served.

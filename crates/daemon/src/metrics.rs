@@ -87,6 +87,7 @@ const COPY: &[Family<VolumeStatus>] = &[
     ("volume_undigested_records", "Records not yet in the shared area.", |it| it.undigested() as f64),
     ("volume_bare", "Whether this copy has contents on a slow disk that cannot be reached.", |it| it.bare.into()),
     ("volume_thin_seat", "Whether a thin copy has the seat of an absent one.", |it| it.thin_seat.is_some().into()),
+    ("volume_one_site", "Whether a thin copy and a full one in the same site or rack confirm writes alone.", |it| it.confirms_in_one_site.into()),
     ("volume_damaged_files", "Files that await repair from a peer.", |it| it.damaged_files as f64),
 ];
 

@@ -7,3 +7,4 @@ pub(crate) mod group_commit;
 pub(crate) mod primary;
 pub(crate) mod replica;
 pub(crate) mod ship;
+pub(crate) mod two_sites;

@@ -46,6 +46,8 @@ pub(crate) struct Link {
     pub echo: Option<Instant>,
     /// When the peer last answered one of our heartbeats.
     pub answered: Option<Instant>,
+    /// How long that answer took.
+    pub round_trip: Duration,
     pub health: Health,
     pub promptness: Promptness,
     pub distance: Distance,

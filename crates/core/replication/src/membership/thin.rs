@@ -16,7 +16,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Epoch, Index, Instant, Membership, NodeId, Position, ThinSeat};
+use emberfs_types::{Epoch, Index, Instant, NodeId, Position, ThinSeat};
 
 use crate::Refusal;
 use crate::commit::primary::Leading;
@@ -49,24 +49,6 @@ impl Horizon {
 }
 
 impl Leading {
-    /// How far a commit may go. A thin copy and its neighbour do not commit alone while a member
-    /// elsewhere keeps up and is prompt, since they could be lost together.
-    pub fn flushed_elsewhere(&self, cx: &Cx<'_>, membership: &Membership, own: Index) -> Index {
-        let limit = |seat: &ThinSeat| {
-            let neighbour = seat.neighbour?;
-            let elsewhere =
-                membership.copies.iter().filter(|it| ![seat.node, neighbour].contains(it));
-            let flushed = |&node: &NodeId| match self.peer(node) {
-                Some(peer) => {
-                    (peer.is_in_sync(cx) && !self.straggles(cx, peer)).then_some(peer.flushed)
-                }
-                None => (!cx.health().is_sick()).then_some(own),
-            };
-            elsewhere.filter_map(flushed).max()
-        };
-        membership.thin.iter().filter_map(limit).min().unwrap_or(Index(u64::MAX))
-    }
-
     /// The horizon of which a learner must be told: its own if it is to be thin, or none at all if it may be
     /// thin and must not stay so. That waits until it has supplied what it can (R18). A learner that is far behind
     /// says nothing of its condition, and would otherwise catch up only to import everything again.

@@ -185,6 +185,7 @@ impl<J: Journal> Replicator<J> {
     fn handle_promises(&mut self, from: NodeId, promises: Promises) {
         let link = self.cx.links.entry(from).or_default();
         (link.answered, link.may_confirm) = (Some(self.cx.now), true);
+        link.round_trip = self.cx.now - promises.asked;
         self.cx.give_ups.withdraw(from);
         let is_current = promises.asked >= self.cx.lease_term_since;
         let term = if is_current { self.cx.lease_term } else { LeaseTerm::SHORTEST };

@@ -629,10 +629,7 @@ fn writes_that_only_the_lost_site_confirmed_are_kept_there_after_the_owner_is_re
 
 #[test]
 fn a_thin_copy_and_its_neighbour_confirm_alone_only_while_the_third_is_out_of_sync() {
-    let mut world = running();
-    world.crash(B);
-    world.act(A, |core, now| core.lend_seat(now, V, B, D, Some(C))).unwrap().unwrap();
-    await_seat(&mut world, B, D);
+    let mut world = with_neighbours();
     // The neighbour's successor is in the same site.
     replace(&mut world, C, E);
     world.act(A, |core, now| core.hand_over(now, V, E)).unwrap().unwrap();
@@ -650,16 +647,46 @@ fn a_thin_copy_and_its_neighbour_confirm_alone_only_while_the_third_is_out_of_sy
     assert!(longest_stall(&mut world, ms(1000)) < ms(15));
 }
 
-#[test]
-fn a_straggler_in_the_other_site_hands_over_and_then_delays_no_commit() {
+/// C and D share a site.
+fn with_neighbours() -> World {
     let mut world = running();
     world.crash(B);
     world.act(A, |core, now| core.lend_seat(now, V, B, D, Some(C))).unwrap().unwrap();
     await_seat(&mut world, B, D);
-    world.distances.insert(A, ms(50));
-    expect_primary(&mut world, &[C], ms(10_000));
+    world
+}
+
+#[test]
+fn every_commit_waits_for_the_other_site_however_far_it_is() {
+    for distance in [25, 50, 100, 200].map(ms) {
+        let mut world = with_neighbours();
+        world.distances.insert(A, distance);
+        expect_primary(&mut world, &[C], ms(20_000));
+        world.confirmations.clear();
+        assert!(longest_stall(&mut world, ms(20_000)) < 2 * distance + ms(15));
+        let quickest = world.confirmations.iter().map(|&(_, took)| took).min().unwrap();
+        assert!(quickest >= 2 * distance, "{quickest:?}, at a distance of {distance:?}");
+        assert!(!status(&world, C).confirms_in_one_site);
+    }
+}
+
+#[test]
+fn the_status_says_for_how_long_one_site_confirms_alone() {
+    let mut world = with_neighbours();
+    world.act(A, |core, now| core.hand_over(now, V, C)).unwrap().unwrap();
+    expect_primary(&mut world, &[C], ms(500));
+    world.distances.insert(A, ms(100));
     world.run(ms(1000));
-    assert!(longest_stall(&mut world, ms(20_000)) < ms(15));
+    assert!(!status(&world, C).confirms_in_one_site);
+    world.isolate(A);
+    assert!(longest_stall(&mut world, ms(3000)) < ms(1000));
+    assert!(status(&world, C).confirms_in_one_site);
+    world.cuts.clear();
+    world.run_until(ms(20_000), |world| !status(world, C).confirms_in_one_site).unwrap();
+    world.run(ms(1000));
+    world.confirmations.clear();
+    world.run(ms(5000));
+    assert!(world.confirmations.iter().all(|&(_, took)| took >= ms(200)));
 }
 
 #[test]
