@@ -118,6 +118,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Full journals: no deadlock, and no node left waiting](full-journals.md)
 - [Full and slow disks: carry on without them](sick-disks.md)
 - [Stragglers: a slow primary hands over](stragglers.md)
+- [Load must not chase a volume](flapping.md)
 - [Seal early, vote late](sealing-early.md)
 - [A shorter term when a takeover would be slow](short-terms.md)
 - [The primary's view of a volume](volume-tail.md)

@@ -14,11 +14,14 @@
 //!
 //! Without sites, only *displaced* volumes move: those that a fault, a restart or a cordon has brought to their
 //! primary. One that is where an operator created or moved it stays there (`journal/balance.md`).
+//!
+//! A node that is strained by load or a slow disk *sheds* volumes, whose clients stay with it. That starts no
+//! leveling among the others. The node asks for nothing until it has settled, and then for those very volumes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use emberfs_replication::{RoleName, VolumeStatus};
+use emberfs_replication::{PROBATION_MAX, RoleName, VolumeStatus};
 use emberfs_types::{Epoch, Instant, NodeId, VolumeId};
 
 use crate::Fleet;
@@ -27,7 +30,7 @@ use crate::planner::is_sound;
 
 /// A node asks for at most one volume in this time, and gives at most one away.
 const PACE: Duration = Duration::from_secs(1);
-/// How long a node's copies must have been caught up before it asks. A node in a loop of crashes gets none.
+/// How long a node's copies must have been caught up, and it unstrained, before it asks. A node in a loop of crashes gets none.
 const SETTLE: Duration = Duration::from_secs(30);
 /// How long after an operator's order a volume may arrive, and still count as chosen.
 const ARRIVAL_MAX: Duration = Duration::from_secs(10);
@@ -49,11 +52,17 @@ pub struct Leveler {
     put_off: BTreeSet<NodeId>,
     /// The volumes that an operator has chosen this node for, and by when each must have arrived.
     chosen: BTreeMap<VolumeId, Instant>,
+    /// The volumes that this node has led while it was strained, and until when it asks only for those.
+    shed: BTreeMap<VolumeId, Instant>,
 }
 
 struct Led {
     volume: VolumeId,
     is_taken_over: bool,
+    /// The node that has shed it, and gets it back whatever the counts are.
+    shed_by: Option<NodeId>,
+    /// It goes to no other node, and does not count as a surplus.
+    is_sheltered: bool,
     /// The replicas that could take it now.
     successors: Vec<NodeId>,
 }
@@ -61,7 +70,7 @@ struct Led {
 impl Leveler {
     /// `grace` is that of the [`Planner`](crate::Planner). A node never waits longer than that to ask.
     pub fn new(node: NodeId, grace: Duration) -> Self {
-        let (caught_up_since, ask_at, last_asked, give_at, led, lagging, put_off, chosen) =
+        let (caught_up_since, ask_at, last_asked, give_at, led, lagging, put_off, chosen, shed) =
             Default::default();
         let settle = SETTLE.min(grace);
         Self {
@@ -75,6 +84,7 @@ impl Leveler {
             lagging,
             put_off,
             chosen,
+            shed,
         }
     }
 
@@ -91,10 +101,13 @@ impl Leveler {
         fleet: &Fleet,
         copies: &[VolumeStatus],
     ) -> Option<(NodeId, u32)> {
-        self.led.clear();
+        let is_strained = copies.iter().any(|copy| copy.is_strained);
+        let until = now + PROBATION_MAX + self.settle;
+        self.shed.extend(self.led.drain(..).filter(|_| is_strained).map(|it| (it.volume, until)));
         let leads =
             |volume| copies.iter().any(|it| it.volume == volume && it.role == RoleName::Primary);
         self.chosen.retain(|&volume, &mut until| now < until || leads(volume));
+        self.shed.retain(|&volume, &mut until| now < until && (is_strained || !leads(volume)));
         if !fleet.may_lead(self.node) {
             return None;
         }
@@ -102,14 +115,17 @@ impl Leveler {
         // A volume that has no primary cannot be caught up with, and must not hold up the others.
         let followed = copies.iter().filter(|copy| copy.role == RoleName::Replica);
         let is_caught_up = followed.clone().all(|copy| copy.trusted && !copy.incomplete);
-        self.caught_up_since = is_caught_up.then(|| self.caught_up_since.unwrap_or(now));
+        self.caught_up_since =
+            (is_caught_up && !is_strained).then(|| self.caught_up_since.unwrap_or(now));
         let is_counted = copies.iter().all(|copy| copy.role != RoleName::Candidate);
         if now < self.ask_at || now - self.caught_up_since? < self.settle || !is_counted {
             return None;
         }
         // Each node goes round its peers in another order, so that a site does not ask the same one.
         let turn = |peer: NodeId| shuffle((self.node, peer));
-        let peers = followed.filter_map(|copy| copy.primary);
+        let was_shed = |copy: &&VolumeStatus| self.shed.contains_key(&copy.volume);
+        let has_shed = followed.clone().any(|copy| was_shed(&copy));
+        let peers = followed.filter(|it| !has_shed || was_shed(it)).filter_map(|it| it.primary);
         let last = self.last_asked.map(turn);
         let peer = peers.min_by_key(|&peer| (Some(turn(peer)) <= last, turn(peer)))?;
         (self.ask_at, self.last_asked) = (now + PACE, Some(peer));
@@ -131,23 +147,34 @@ impl Leveler {
                 && (is_displaced || fleet.has_sites());
             let replicas = copy.replicas.iter().filter(|it| it.may_lead()).map(|it| it.node);
             let successors = replicas.filter(|&node| is_free && fleet.may_lead(node)).collect();
-            Led { volume: copy.volume, is_taken_over: copy.is_taken_over, successors }
+            let shed = copy.shed_by.filter(|_| is_displaced);
+            Led {
+                volume: copy.volume,
+                is_taken_over: copy.is_taken_over,
+                shed_by: shed.map(|it| it.0),
+                is_sheltered: shed.is_some_and(|it| it.1),
+                successors,
+            }
         }));
     }
 
     /// The volume to hand to a peer that has asked for one, and leads `leads`.
     pub fn spare(&mut self, now: Instant, asker: NodeId, leads: u32) -> Option<VolumeId> {
-        if self.led.len() < leads as usize + 2 {
+        let may_take = |it: &Led| it.successors.contains(&asker);
+        let its_own = self.led.iter().position(|it| it.shed_by == Some(asker) && may_take(it));
+        let counted = self.led.iter().filter(|it| !it.is_sheltered).count();
+        if its_own.is_none() && counted < leads as usize + 2 {
             self.put_off.remove(&asker);
             return None;
         }
         if now < self.give_at || self.lagging.contains(&asker) {
             return None;
         }
-        let place = self.led.iter().position(|it| it.successors.contains(&asker))?;
+        let place =
+            its_own.or_else(|| self.led.iter().position(|it| !it.is_sheltered && may_take(it)))?;
         // By its next request, the asker has tried all its other peers for such a volume.
-        if self.led[0].is_taken_over && !self.led[place].is_taken_over && self.put_off.insert(asker)
-        {
+        let is_second_best = self.led[0].is_taken_over && !self.led[place].is_taken_over;
+        if its_own.is_none() && is_second_best && self.put_off.insert(asker) {
             return None;
         }
         self.give_at = now + PACE;

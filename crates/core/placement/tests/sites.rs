@@ -53,6 +53,9 @@ struct World {
     behind: BTreeSet<NodeId>,
     /// The volumes whose last change of primary was a takeover.
     taken_over: BTreeSet<VolumeId>,
+    strained: BTreeSet<NodeId>,
+    /// The volumes that are sheltered, and the nodes that have shed them.
+    shed: BTreeMap<VolumeId, NodeId>,
     replaced: Vec<(NodeId, NodeId)>,
     handovers: usize,
     /// The most messages that one node has sent in a second.
@@ -74,6 +77,8 @@ impl World {
             down,
             behind,
             taken_over,
+            strained: BTreeSet::new(),
+            shed: BTreeMap::new(),
             replaced,
             handovers,
             sent_max,
@@ -114,6 +119,8 @@ impl World {
             primary: Some(placement.primary),
             trusted: !self.behind.contains(&node),
             is_taken_over: leads && self.taken_over.contains(&placement.volume),
+            shed_by: self.shed.get(&placement.volume).filter(|_| leads).map(|&it| (it, true)),
+            is_strained: self.strained.contains(&node),
             replicas: placement
                 .copies
                 .iter()
@@ -161,6 +168,7 @@ impl World {
             {
                 take(&mut self.placements[volume.0 as usize], Step::HandOver(asker));
                 self.taken_over.remove(&volume);
+                self.shed.remove(&volume);
                 self.handovers += 1;
             }
         }
@@ -364,6 +372,28 @@ fn the_survivors_are_leveled_mostly_with_the_volumes_of_the_lost_site() {
     let moved = own.filter(|(it, home)| it.primary != **home).count();
     println!("{moved} of the survivors' own volumes moved, in {} handovers", world.handovers);
     assert!(moved < world.handovers / 3);
+}
+
+#[test]
+fn shed_volumes_move_only_back_to_their_node_once_it_has_settled_and_no_other_volume_moves() {
+    let mut world = World::new(&members(24));
+    world.run(GRACE);
+    let homes: Vec<_> = world.placements.iter().map(|it| it.primary).collect();
+    world.strained.extend([1, 5, 12].map(NodeId));
+    for placement in world.placements.iter_mut().filter(|it| world.strained.contains(&it.primary)) {
+        if let Some(&to) = placement.copies.iter().find(|it| !world.strained.contains(it)) {
+            world.shed.insert(placement.volume, placement.primary);
+            take(placement, Step::HandOver(to));
+        }
+    }
+    let shed = world.shed.len();
+    world.run(2 * GRACE);
+    world.strained.clear();
+    world.run(25 * SECOND);
+    assert_eq!(world.handovers, 0);
+    world.run(2 * GRACE);
+    assert_eq!(world.handovers, shed);
+    assert!(world.placements.iter().map(|it| it.primary).eq(homes));
 }
 
 #[test]

@@ -7,8 +7,8 @@
 //! names the other copies that were prompt meanwhile. A copy is a straggler if both others complain and
 //! name each other. When the whole cluster is overloaded nobody is prompt, and so nothing moves.
 //!
-//! A node may look well once it leads nothing, so its peers give it no volume during a *probation*.
-//! That also ends the moves if the load that slowed it follows the volume. Nothing here affects safety.
+//! A node may look well once it leads nothing, so its peers put it on [probation](crate::probation).
+//! Nothing here affects safety.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -36,11 +36,6 @@ const WORST_SHARE: u32 = 4;
 
 /// How long a finding holds. It outlasts a period or two that look better.
 const HOLD: Duration = Duration::from_secs(3);
-
-/// Each relapse doubles the probation, unless it comes long after the last has ended.
-const PROBATION_MIN: Duration = Duration::from_mins(1);
-const PROBATION_MAX: Duration = Duration::from_mins(16);
-const FORGIVEN_AFTER: Duration = Duration::from_hours(1);
 
 /// A turn that begins this late has overslept.
 const OVERSLEEP: Duration = Duration::from_millis(10);
@@ -92,8 +87,6 @@ pub(crate) struct Promptness {
     late: Periods,
     prompt: Periods,
     late_until: Instant,
-    probation: Duration,
-    probation_until: Instant,
     /// The witnesses in the peer's last complaint, and until when that holds.
     witnesses: Vec<NodeId>,
     complains_until: Instant,
@@ -152,14 +145,9 @@ impl Promptness {
         (self.witnesses, self.complains_until) = (witnesses, now + HOLD);
     }
 
-    /// Begins the peer's probation, or starts it again.
-    fn put_on_probation(&mut self, now: Instant) {
-        if self.probation.is_zero() || now >= self.probation_until + FORGIVEN_AFTER {
-            self.probation = PROBATION_MIN;
-        } else if now >= self.probation_until {
-            self.probation = PROBATION_MAX.min(2 * self.probation);
-        }
-        self.probation_until = now + self.probation;
+    /// Whether the peer has lately found this node late.
+    pub fn complains(&self, now: Instant) -> bool {
+        now < self.complains_until
     }
 }
 
@@ -176,16 +164,11 @@ impl Cx<'_> {
         self.promptness_of(node).is_some_and(|it| self.now < it.late_until)
     }
 
-    /// Whether `node` has lately led a volume while it straggled.
-    pub fn is_on_probation(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| self.now < link.promptness.probation_until)
-    }
-
     /// Whether these two find this node late, and each other prompt.
     fn is_outpaced_by(&self, one: NodeId, other: NodeId) -> bool {
         let names = |node, witness| {
             let said = self.links.get(&node).map(|link| &link.promptness);
-            said.is_some_and(|it| self.now < it.complains_until && it.witnesses.contains(&witness))
+            said.is_some_and(|it| it.complains(self.now) && it.witnesses.contains(&witness))
         };
         names(one, other) && names(other, one)
     }
@@ -205,7 +188,7 @@ impl Cx<'_> {
             return;
         }
         if needs_probation {
-            self.links.entry(node).or_default().promptness.put_on_probation(self.now);
+            self.put_on_probation(node);
         }
         self.send_body(node, Body::Complaint(witnesses.into_iter().collect()));
     }
@@ -238,5 +221,6 @@ impl Leading {
         };
         voters().any(|it| is_better(it) && !self.is_thin(it.node) && !self.is_shunned(cx, it))
             && self.has_majority(false, is_better)
+            && !self.is_sheltered(cx.now)
     }
 }

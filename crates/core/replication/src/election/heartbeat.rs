@@ -51,6 +51,8 @@ pub(crate) struct Link {
     pub health: Health,
     pub promptness: Promptness,
     pub distance: Distance,
+    /// Until when the peer counts as loaded, because its journal has been filling.
+    pub loaded_until: Instant,
     /// When the peer last reported that its disk had run short of room.
     pub ran_short: Option<Instant>,
     /// Whether to send the peer a heartbeat now, ahead of the schedule.

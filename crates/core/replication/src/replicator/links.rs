@@ -152,6 +152,7 @@ impl<J: Journal> Replicator<J> {
             link.ran_short = Some(self.cx.now);
         }
         (link.heard, link.health) = (Some(self.cx.now), heartbeat.health);
+        link.note_load(self.cx.now);
         for (volume, _) in &heartbeat.leads {
             // A request to renew a lease implies that this node should hold a copy.
             if is_for_me && !self.copies.all.contains_key(volume) {

@@ -119,7 +119,7 @@ fn pauses_and_short_spells_move_nothing() {
 }
 
 #[test]
-fn a_volume_whose_load_slows_every_primary_moves_ever_more_seldom() {
+fn a_volume_whose_load_slows_every_primary_moves_once_and_then_seldom() {
     let mut world = finalized();
     world.write_interval = Some(ms(200));
     let mut moves_in = |span: Duration| {
@@ -130,9 +130,35 @@ fn a_volume_whose_load_slows_every_primary_moves_ever_more_seldom() {
         }
         world.map[&V].epoch.0 - before.0
     };
-    assert_eq!(moves_in(MINUTE), 2);
-    moves_in(15 * MINUTE);
+    assert_eq!(moves_in(5 * MINUTE), 1);
+    moves_in(11 * MINUTE);
     assert!(moves_in(15 * MINUTE) <= 3);
+}
+
+/// Every primary's flushes are slow. Returns how often the volume moves in half a minute.
+fn moves_among_slow_primaries(is_overloaded: bool) -> u64 {
+    let mut world = finalized();
+    if is_overloaded {
+        world.write_interval = Some(Duration::from_micros(200));
+        for node in FOUNDERS {
+            world.node(node).job_time = ms(10);
+        }
+    }
+    let quick = world.node(A).flush_time;
+    for _ in 0..300 {
+        let primary = world.map[&V].primary;
+        for node in FOUNDERS {
+            world.node(node).flush_time = if node == primary { ms(300) } else { quick };
+        }
+        world.run(ms(100));
+    }
+    world.map[&V].epoch.0 - 1
+}
+
+#[test]
+fn a_volume_leaves_a_second_slow_disk_only_if_the_other_copies_keep_up_with_ease() {
+    assert_eq!(moves_among_slow_primaries(true), 1);
+    assert!(moves_among_slow_primaries(false) > 1);
 }
 
 #[test]
