@@ -82,6 +82,7 @@ impl VolumeCopy {
     pub fn end_group_commit(&mut self, cx: &mut Cx<'_>) {
         let epoch = self.term.epoch();
         let Some(leading) = self.term.leading_mut() else { return };
+        cx.load.commits += u64::from(!leading.group_commit.bodies.is_empty());
         for body in leading.group_commit.bodies.drain(..) {
             let position = Position { epoch, index: self.log.last().index.next() };
             self.log.push(Record { position, body }, cx.now);

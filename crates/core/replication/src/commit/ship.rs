@@ -13,7 +13,9 @@ use emberfs_types::{
 };
 use smallvec::SmallVec;
 
+use crate::commit::ack_time::AckTime;
 use crate::commit::backpressure::FILL_EASY;
+use crate::commit::trailing::Trailing;
 use crate::context::Cx;
 use crate::log::Log;
 use crate::message::{Ack, Append, Condition, MembershipUpdate, Mismatch, Topic};
@@ -26,13 +28,8 @@ pub const WINDOW: u64 = 4 << 20;
 /// A message ends with the record that takes it past this size.
 pub(crate) const BATCH: u64 = 512 << 10;
 
-/// In a burst, a replica that no commit is waiting for gets its records once they weigh this much, or
-/// the oldest has waited this long. A send costs about the same for one mail message as for five.
-const TRAILING_WEIGHT: u64 = 22 << 10;
-const TRAILING_DELAY: Duration = Duration::from_millis(2);
-
-/// The first probe is sent this long after the last message. Each unanswered probe doubles the
-/// wait.
+/// The first probe is sent this long after the last message, or later if acknowledgements have been slow.
+/// Each unanswered probe doubles the wait.
 const PROBE_MIN: Duration = Duration::from_millis(10);
 const PROBE_MAX: Duration = Duration::from_millis(160);
 
@@ -57,8 +54,8 @@ pub(crate) struct Stream<'a> {
     pub decisive: Index,
     /// Whether the replica at hand is sent only probes, because its disk is full.
     pub is_suspended: bool,
-    /// Whether the replica at hand may trail the others, and be sent its records in batches.
-    pub may_trail: bool,
+    /// Set if the replica at hand is sent its records in batches.
+    pub trailing: Option<Trailing>,
     pub is_serving: bool,
     pub everywhere: Index,
     pub membership: &'a Membership,
@@ -105,6 +102,9 @@ pub(crate) struct Peer {
     /// When the replica last answered, and when its flushed index last advanced.
     pub answered: Instant,
     pub progressed: Instant,
+    pub ack_time: AckTime,
+    /// Whether it was last chosen as the slower replica, which [trails](super::trailing).
+    pub trails: bool,
     /// When the first message since the replica's last reply was sent.
     unanswered: Option<Instant>,
     pub is_degraded: bool,
@@ -138,6 +138,8 @@ impl Peer {
             is_streaming: false,
             answered: Instant(0),
             progressed: Instant(0),
+            ack_time: AckTime::default(),
+            trails: false,
             unanswered: None,
             is_degraded: true,
             rounds: Rounds::default(),
@@ -259,8 +261,11 @@ impl Peer {
             self.flushed = ack.flushed;
             self.sent = self.sent.max(ack.flushed);
             self.progressed = now;
-            self.probe_wait = PROBE_MIN;
-            self.probe_at = if self.is_streaming { now + PROBE_MIN } else { now };
+            self.ack_time.note_flushed(now, ack.flushed);
+            self.probe_wait = self.first_probe_wait();
+            // The wait for a last commit index does not depend on the replica's speed.
+            let wait = if self.flushed < self.sent { self.probe_wait } else { PROBE_MIN };
+            self.probe_at = if self.is_streaming { now + wait } else { now };
         }
     }
 
@@ -283,6 +288,7 @@ impl Peer {
         (self.sent, self.window_start) = (index, None);
         self.round += 1;
         self.is_streaming = false;
+        self.ack_time.note_rewound();
     }
 
     /// Sends what the window allows, or a probe if one is due. Returns when the next will be.
@@ -337,10 +343,13 @@ impl Peer {
 
     /// Until when the records that the replica lacks may wait for more, if they may.
     fn batch_due(&self, stream: &Stream<'_>) -> Option<Instant> {
-        let Stream { log, may_trail, .. } = *stream;
-        let is_small = || log.weight(self.sent, log.last().index) < TRAILING_WEIGHT;
-        (may_trail && self.is_streaming && is_small()).then_some(())?;
-        Some(log.arrival(self.sent.next())? + TRAILING_DELAY)
+        let may_wait = self.is_streaming && !self.owes_reply && !self.needs_membership(stream);
+        stream.trailing.filter(|_| may_wait)?.due(stream.log, self.sent, stream.committed)
+    }
+
+    /// A probe that only overtakes a slow acknowledgement costs two packets, just when the nodes are busiest.
+    fn first_probe_wait(&self) -> Duration {
+        (2 * self.ack_time.late()).clamp(PROBE_MIN, PROBE_MAX)
     }
 
     /// Decides whether the replica is degraded. Writers are slowed for a replica that is not, so
@@ -361,7 +370,10 @@ impl Peer {
 
     fn send(&mut self, cx: &mut Cx<'_>, stream: &Stream<'_>, records: SmallVec<[Record; 1]>) {
         let previous = stream.log.position_at(self.sent).expect("what was sent is in memory");
-        self.sent = records.last().map_or(self.sent, |record| record.position.index);
+        if let Some(record) = records.last() {
+            self.sent = record.position.index;
+            self.ack_time.note_sent(cx.now, self.sent);
+        }
         self.probe_at = cx.now + self.probe_wait;
         self.unanswered.get_or_insert(cx.now);
         if let Some(horizon) = stream.invitation {

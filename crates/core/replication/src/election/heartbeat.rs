@@ -15,6 +15,7 @@ use emberfs_types::{Epoch, Incarnation, Instant, LeaseTerm, NodeId, TIMING, Volu
 
 use crate::age::witness::{JournalReport, Testimony};
 use crate::commit::primary::Leading;
+use crate::commit::trailing::Remoteness;
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
 use crate::election::incarnations::Incarnations;
@@ -53,6 +54,7 @@ pub(crate) struct Link {
     pub distance: Distance,
     /// Until when the peer counts as loaded, because its journal has been filling.
     pub loaded_until: Instant,
+    pub remoteness: Remoteness,
     /// When the peer last reported that its disk had run short of room.
     pub ran_short: Option<Instant>,
     /// Whether to send the peer a heartbeat now, ahead of the schedule.

@@ -176,6 +176,7 @@ impl<J: Journal> Replicator<J> {
     fn time_answer(&mut self, from: NodeId, asked: Instant) {
         let cx: &mut Cx<'_> = &mut self.cx;
         cx.foresee_takeover(from, asked);
+        cx.links.entry(from).or_default().remoteness.handle_answer(cx.now - asked);
         let promptness = &mut cx.links.entry(from).or_default().promptness;
         if promptness.handle_answer(cx.now, asked, cx.totals.straggler_limit()) {
             cx.complain(from, self.copies.all.values());
@@ -213,6 +214,7 @@ impl<J: Journal> Replicator<J> {
             return;
         }
         self.cx.sample_disk();
+        self.cx.load.sample(now, &self.cx.totals);
         let (health, report) = (self.cx.health(), Cx::journal_report(&self.cx));
         if is_due {
             // All of a node's shards beat at the same instants, so that their heartbeats share packets.
