@@ -97,6 +97,23 @@ impl Trailing {
 impl Leading {
     /// The replica that commits can do without for now.
     pub fn trailing(&mut self, cx: &Cx<'_>, log: &Log) -> Option<Trailing> {
+        let chosen = self.choose_trailing(cx);
+        for peer in &mut self.peers {
+            peer.trails = chosen.is_some_and(|it| it.node == peer.node && it.hedge.is_some());
+        }
+        let Some(Trailing { node, hedge: Some(hedge) }) = chosen else { return chosen };
+        let quick = self.peers.iter().find(|it| it.node != node)?;
+        let unflushed = log.arrival(quick.flushed.min(log.flushed()).next());
+        chosen.filter(|_| unflushed.is_none_or(|since| cx.now < since + hedge))
+    }
+
+    /// While a replica of a busy node trails: how long the other may take before it is late.
+    pub fn hedge(&self) -> Option<Duration> {
+        let [one, two] = &self.peers[..] else { return None };
+        (one.trails != two.trails).then(|| if one.trails { two } else { one }.ack_time.late())
+    }
+
+    fn choose_trailing(&self, cx: &Cx<'_>) -> Option<Trailing> {
         let [one, two] = &self.peers[..] else { return None };
         let is_far = |it: &Peer| cx.links.get(&it.node).is_some_and(|it| it.remoteness.is_far());
         let is_saving = cx.load.is_busy && is_far(one) && is_far(two);
@@ -115,15 +132,7 @@ impl Leading {
             (self.is_thin(peer.node), usual + if peer.trails { usual / 4 } else { Duration::ZERO })
         };
         let (quick, slow) = if rank(one) < rank(two) { (one, two) } else { (two, one) };
-        let (node, hedge) = (slow.node, quick.ack_time.late());
-        let unflushed = log.arrival(quick.flushed.min(log.flushed()).next());
-        let is_needless = unflushed.is_none_or(|since| cx.now < since + hedge)
-            && !self.is_thin(quick.node)
-            && !cx.is_stopping
-            && !cx.is_leaving(quick.node);
-        for peer in &mut self.peers {
-            peer.trails = peer.node == node;
-        }
-        is_needless.then_some(Trailing { node, hedge: Some(hedge) })
+        let can_rely = !self.is_thin(quick.node) && !cx.is_stopping && !cx.is_leaving(quick.node);
+        can_rely.then_some(Trailing { node: slow.node, hedge: Some(quick.ack_time.late()) })
     }
 }

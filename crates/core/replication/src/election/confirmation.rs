@@ -10,6 +10,7 @@
 //! meanwhile. If it is lost, the next periodic one confirms them.
 //!
 //! One replica's answer is enough. So the one that last answered first is asked, and the other only after [`HEDGE`].
+//! A replica that [trails](crate::commit::trailing) is asked only once the other is late, as it is for records.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -91,19 +92,22 @@ impl Leading {
         mut ask: impl FnMut(NodeId),
     ) -> Instant {
         let first_asked = self.peers.iter().map(|it| it.asked).filter(|&it| it >= ticket.0).min();
-        let hedge_at = first_asked.unwrap_or(sent) + HEDGE;
+        let hedge_at = first_asked.unwrap_or(sent) + self.hedge().map_or(HEDGE, |it| it.max(HEDGE));
         let rank = |this: &Self, at: usize| {
             let peer = &this.peers[at];
             let link =
                 cx.links.get(&peer.node).filter(|it| it.may_confirm && peer.asked < ticket.0)?;
-            (!this.is_learner(peer.node) && this.renews_with(cx, peer.node))
-                .then_some((link.confirmed_first, at))
+            (!this.is_learner(peer.node) && this.renews_with(cx, peer.node)).then_some((
+                !peer.trails,
+                link.confirmed_first,
+                at,
+            ))
         };
         // While the voters are changing, one answer may not be enough.
         let asks_all = self.peers.len() > 2 || cx.now >= hedge_at;
         let count = if asks_all { self.peers.len() } else { first_asked.is_none().into() };
         for _ in 0..count {
-            let Some((_, at)) = (0..self.peers.len()).filter_map(|at| rank(self, at)).max() else {
+            let Some((.., at)) = (0..self.peers.len()).filter_map(|at| rank(self, at)).max() else {
                 break;
             };
             self.peers[at].asked = sent;

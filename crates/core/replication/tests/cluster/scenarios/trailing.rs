@@ -96,3 +96,22 @@ fn a_replica_that_is_always_slow_is_not_probed_for_each_record() {
     world.run(ms(1500));
     assert!(cost(&mut world) < 420);
 }
+
+#[test]
+fn a_confirmation_asks_the_trailing_replica_only_if_the_other_is_late() {
+    let mut world = busy(ms(2), ms(3));
+    let confirm = |world: &mut World| {
+        let ticket = world.act(A, |core, _| core.take_ticket(V)).unwrap();
+        let is_confirmed =
+            |it: &mut World| it.act(A, |core, _| core.is_confirmed(V, ticket)) == Some(true);
+        world.run_until(ms(20), is_confirmed).expect("it is confirmed in time");
+        world.run(ms(5));
+    };
+    world.tap = Some(Vec::new());
+    (0..50).for_each(|_| confirm(&mut world));
+    let sent = world.tap.take().unwrap();
+    let to_c = sent.iter().filter(|(from, to, it)| (*from, *to) == (A, C) && !it.is_heartbeat());
+    assert!(to_c.count() < 25);
+    world.pause(B);
+    confirm(&mut world);
+}
