@@ -42,6 +42,11 @@ impl Message {
         matches!(self.body, Body::About(_, Topic::SnapshotChunk(_)))
     }
 
+    /// Whether this message is only a hint, which may wait for another.
+    pub fn is_hint(&self) -> bool {
+        matches!(self.body, Body::About(_, Topic::Warm(_)))
+    }
+
     /// Whether this message is an acknowledgement. Those are small, and calls wait for them.
     pub fn is_ack(&self) -> bool {
         matches!(self.body, Body::About(_, Topic::Ack(_)) | Body::Confirmed(..))

@@ -98,6 +98,8 @@ pub struct Peer {
     pub address: Address,
     /// Until this time, the peer is considered to be sending large batches.
     pub bulk_until: Instant,
+    /// The bytes of those batches since it began.
+    pub bulk: usize,
     /// When its heartbeats are next padded.
     pub pad_at: Instant,
 }

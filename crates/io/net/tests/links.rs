@@ -198,6 +198,43 @@ fn order_is_kept_as_bulk_and_small_messages_take_turns() {
 }
 
 #[test]
+fn a_message_that_may_wait_rides_with_the_next_or_leaves_in_time() {
+    let (mut one, mut two) = pair(true);
+    assert_reaches(&mut one, &mut two);
+    one.send(TWO, "last");
+    run(&mut one, &mut two, |_, two| two.inbox.last().is_some_and(|it| it.1 == "last"));
+    two.inbox.clear();
+
+    let latest = Instant(u64::MAX / 2);
+    one.net.send_by(TWO, Lane::Data, Bytes::from("rider"), latest);
+    (0..20).for_each(|_| [&mut one, &mut two].into_iter().for_each(End::turn));
+    assert!(two.inbox.is_empty());
+    one.send(TWO, "next");
+    run(&mut one, &mut two, |_, two| two.inbox.len() == 2);
+    assert!(two.inbox == [(ONE, "rider".into()), (ONE, "next".into())]);
+
+    one.net.send_by(TWO, Lane::Data, Bytes::from("alone"), latest);
+    assert!(one.net.flush(Instant::default()) <= latest);
+    assert_eq!(one.net.flush(latest), Instant::NEVER);
+    run(&mut one, &mut two, |_, two| two.inbox.len() == 3);
+}
+
+#[test]
+fn one_large_message_is_no_burst() {
+    let (mut one, mut two) = pair(false);
+    assert_reaches(&mut one, &mut two);
+    let now = Instant(u64::MAX / 2);
+    for (size, is_burst) in [(400 << 10, false), (2 << 20, true)] {
+        one.net.send(TWO, Lane::Data, Bytes::from(vec![7; size]));
+        while two.inbox.last().is_none_or(|it| it.1.len() != size) {
+            one.turn_at(now);
+            two.turn_at(now);
+        }
+        assert_eq!(two.net.is_receiving_bulk(ONE, now), is_burst);
+    }
+}
+
+#[test]
 fn a_full_buffer_drops_data_and_does_not_hold_up_heartbeats() {
     let (mut one, mut two) = pair(true);
     let bulk = Bytes::from(vec![7; 1 << 20]);

@@ -75,6 +75,11 @@ impl Message {
         matches!(&self.0, Kind::Replication(message) if message.is_chunk())
     }
 
+    /// Whether the message is only a hint, which is not worth a packet of its own.
+    pub fn is_hint(&self) -> bool {
+        matches!(&self.0, Kind::Replication(message) if message.is_hint())
+    }
+
     /// Whether the message acknowledges records, and so should take whichever connection is
     /// quicker.
     pub fn is_ack(&self) -> bool {

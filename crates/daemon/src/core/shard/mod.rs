@@ -64,6 +64,8 @@ mod token {
 }
 
 const INPUTS_PER_TURN: usize = 256;
+/// How long a hint waits for a packet to ride in.
+const HINT_WAIT: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// What other threads post to a shard.
 pub enum Input {
@@ -555,6 +557,9 @@ impl Shard {
         }
         if message.is_chunk() {
             return self.bulk.send(to, message);
+        }
+        if message.is_hint() {
+            return self.net.send_by(to, Lane::Data, Wire::Engine(message), self.now + HINT_WAIT);
         }
         let bypasses_data = message.is_ack() && self.net.is_receiving_bulk(to, self.now);
         let lane = if bypasses_data { Lane::Heartbeat } else { Lane::Data };

@@ -25,7 +25,9 @@ use crate::{ClusterVersion, Endpoint, Lane, Query, Tls, Traffic};
 
 /// The most that is read from one connection at a time, so that none starves the others.
 const READ_MAX: usize = 256 << 10;
+/// A peer is in a burst once its large batches, each within this time of the last, add up to this much.
 const BULK_LASTS: Duration = Duration::from_millis(10);
+const BURST: usize = 1 << 20;
 /// How often the heartbeats are padded, to show that large packets still get through.
 const PAD_EVERY: Duration = Duration::from_secs(5);
 const LISTEN_BACKLOG: i32 = 1024;
@@ -74,6 +76,8 @@ pub struct Net<M> {
     barred: BTreeSet<NodeId>,
     /// Links with something to write, or to dial for.
     due: Vec<(NodeId, Lane)>,
+    /// Links whose messages may wait for another, and until when.
+    held: Vec<(Instant, NodeId, Lane)>,
     lookups: Vec<(NodeId, String)>,
     for_other_shards: Vec<(Endpoint, Accepted)>,
     queries: Vec<Query>,
@@ -113,6 +117,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             peers: FxHashMap::default(),
             barred: BTreeSet::new(),
             due: Vec::new(),
+            held: Vec::new(),
             lookups: Vec::new(),
             for_other_shards: Vec::new(),
             queries: Vec::new(),
@@ -145,21 +150,38 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
 
     /// Queues a message, or drops it if too much is waiting.
     pub fn send(&mut self, to: NodeId, lane: Lane, message: M) {
+        if self.queue(to, lane, message) {
+            self.mark_due(to, lane);
+        }
+    }
+
+    /// As [`Self::send`], but the message rides with the link's next one, unless none has come by `latest`.
+    pub fn send_by(&mut self, to: NodeId, lane: Lane, message: M, latest: Instant) {
+        if self.queue(to, lane, message) {
+            match self.held.iter_mut().find(|it| (it.1, it.2) == (to, lane)) {
+                Some((until, ..)) => *until = latest.min(*until),
+                None => self.held.push((latest, to, lane)),
+            }
+        }
+    }
+
+    /// Returns false if the message has been dropped.
+    fn queue(&mut self, to: NodeId, lane: Lane, message: M) -> bool {
         let (version, checked) = (self.identity.version.get(), self.tls.is_none());
         let Peer { links, traffic, .. } = self.peer(to);
         let outbox = &mut links[lane as usize].outbox;
         if traffic.cut_to {
-            return;
+            return false;
         }
         if outbox.len() >= lane.backlog_max() {
             traffic.dropped_messages += 1;
-            return;
+            return false;
         }
         match outbox.push(message, version, checked) {
             Ok(size) => traffic.sent_bytes += size as u64,
             Err(error) => tracing::error!(peer = to.0, "a message cannot be sent: {error}"),
         }
-        self.mark_due(to, lane);
+        true
     }
 
     /// Writes each link that has messages once, and dials where there is none. Returns when it must
@@ -168,7 +190,12 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         if now >= self.next_sweep {
             self.sweep(now);
         }
-        let mut deadline = Instant::NEVER;
+        while let Some(&(_, peer, lane)) = self.held.iter().find(|it| it.0 <= now) {
+            self.held.retain(|it| (it.1, it.2) != (peer, lane));
+            self.mark_due(peer, lane);
+        }
+        self.held.retain(|&(_, peer, lane)| !self.due.contains(&(peer, lane)));
+        let mut deadline = self.held.iter().map(|it| it.0).min().unwrap_or(Instant::NEVER);
         let mut due = mem::take(&mut self.due);
         due.retain(|&(peer, lane)| {
             if let Some(token) = self.peer(peer).link(lane).connection {
@@ -211,11 +238,11 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         }
     }
 
-    /// Whether a peer has recently sent large batches. Its send worker then holds the data
+    /// Whether a peer is sending a burst of large batches. Its send worker then holds the data
     /// connection, which would delay the peer in reading a reply there. Otherwise a reply is
     /// cheapest on that connection, where it also carries TCP's acknowledgement.
     pub fn is_receiving_bulk(&self, from: NodeId, now: Instant) -> bool {
-        self.peers.get(&from).is_some_and(|peer| now < peer.bulk_until)
+        self.peers.get(&from).is_some_and(|peer| now < peer.bulk_until && peer.bulk >= BURST)
     }
 
     /// A `host:port` to look up, off this thread. The result goes to [`Self::set_addresses`].
@@ -303,13 +330,16 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         else {
             unreachable!("an open connection has a link");
         };
-        let Peer { traffic, bulk_until, .. } = self.peers.get_mut(from).expect("a link has a peer");
+        let Peer { traffic, bulk_until, bulk, .. } =
+            self.peers.get_mut(from).expect("a link has a peer");
         let before = traffic.received_bytes;
         stream.read(&mut self.scratch, |bytes| {
             let inbox = (!self.drops_messages).then_some(&mut *inbox);
             Ok(decoder.feed(bytes, deliver(*from, traffic, inbox))?)
         })?;
-        if is_bulk((traffic.received_bytes - before) as usize, || now + BULK_LASTS - *bulk_until) {
+        let received = (traffic.received_bytes - before) as usize;
+        if is_bulk(received, || now + BULK_LASTS - *bulk_until) {
+            *bulk = received + if now < *bulk_until { *bulk } else { 0 };
             *bulk_until = now + BULK_LASTS;
         }
         Ok(())
