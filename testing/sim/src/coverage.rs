@@ -104,6 +104,10 @@ pub struct Coverage {
     pub stragglers: u64,
     /// Thin copies that were made full ones where they were.
     pub fill_ins: u64,
+    /// Faults that had to leave every volume working, since its seats were lent.
+    pub further_faults: u64,
+    /// Those that came while a thin copy was being filled in.
+    pub faults_amid_fill_ins: u64,
     /// Children of programs, in the scenarios that have programs.
     pub forks: u64,
     /// Descriptors that those have received over sockets.
@@ -136,6 +140,8 @@ impl Default for Coverage {
             thin_claims: 0,
             stragglers: 0,
             fill_ins: 0,
+            further_faults: 0,
+            faults_amid_fill_ins: 0,
             forks: 0,
             passed_descriptors: 0,
             lost_locks: 0,
@@ -180,6 +186,8 @@ impl AddAssign for Coverage {
         self.thin_claims += other.thin_claims;
         self.stragglers += other.stragglers;
         self.fill_ins += other.fill_ins;
+        self.further_faults += other.further_faults;
+        self.faults_amid_fill_ins += other.faults_amid_fill_ins;
         self.forks += other.forks;
         self.passed_descriptors += other.passed_descriptors;
         self.lost_locks += other.lost_locks;
@@ -203,6 +211,8 @@ impl fmt::Display for Coverage {
         writeln!(f, "{:12} thin copies seated", self.thin_seats)?;
         writeln!(f, "{:12} epochs claimed by thin copies", self.thin_claims)?;
         writeln!(f, "{:12} thin copies filled in", self.fill_ins)?;
+        writeln!(f, "{:12} further faults once seats were lent", self.further_faults)?;
+        writeln!(f, "{:12} of those amid a fill-in", self.faults_amid_fill_ins)?;
         writeln!(f, "{:12} daemons stopped gracefully", self.reloads)?;
         writeln!(f, "{:12} processes killed in the middle of a call", self.killings)?;
         writeln!(f, "{:12} direct answers checked", self.direct_answers)?;

@@ -18,6 +18,8 @@ pub struct Network {
     /// By sender, receiver, and whether it is for heartbeats.
     lanes: BTreeMap<(NodeId, NodeId, bool), Lane>,
     pub noise: Noise,
+    /// If this is not zero, chunks have a lane of their own, which carries one in this time.
+    pub chunk_time: Duration,
     /// How much longer a node's messages take in each direction, and until when.
     delays: BTreeMap<NodeId, (Duration, Time)>,
 }
@@ -25,6 +27,7 @@ pub struct Network {
 #[derive(Default)]
 struct Lane {
     last_arrivals: [Time; ShardId::COUNT],
+    last_chunk: Time,
     drops_until: Time,
     holds_until: Time,
 }
@@ -42,6 +45,12 @@ impl Network {
         self.delays.insert(node, (by, until));
     }
 
+    /// Whether messages get from either to the other now.
+    pub fn connects(&self, one: NodeId, other: NodeId, now: Time) -> bool {
+        let lanes = [(one, other, false), (other, one, false)].map(|it| self.lanes.get(&it));
+        lanes.into_iter().flatten().all(|lane| now >= lane.drops_until.max(lane.holds_until))
+    }
+
     pub fn cut(&mut self, lane: (NodeId, NodeId, bool), until: Time, holds: bool) {
         let lane = self.lanes.entry(lane).or_default();
         let cut = if holds { &mut lane.holds_until } else { &mut lane.drops_until };
@@ -52,13 +61,19 @@ impl Network {
 impl World {
     pub fn send(&mut self, from: NodeId, to: NodeId, shard: ShardId, message: &Message) {
         let (now, latency) = (self.now(), self.about(self.setup.latency));
+        let latency = latency + self.setup.layout.distance(from, to);
         let delays = [from, to].into_iter().filter_map(|node| self.network.delays.get(&node));
         let latency = delays.filter(|it| now < it.1).fold(latency, |sum, it| sum + it.0);
         let lane = self.network.lanes.entry((from, to, message.is_heartbeat())).or_default();
         if now < lane.drops_until {
             return;
         }
-        let last = &mut lane.last_arrivals[shard.index()];
+        let last = if message.is_chunk() && !self.network.chunk_time.is_zero() {
+            lane.last_chunk = lane.last_chunk.max(now) + self.network.chunk_time;
+            &mut lane.last_chunk
+        } else {
+            &mut lane.last_arrivals[shard.index()]
+        };
         *last = (*last).max(now.max(lane.holds_until) + latency);
         let mut arrival = *last;
         let message = postcard::to_stdvec(message).expect("a message can be encoded");

@@ -42,7 +42,7 @@ impl World {
     pub fn set_state(&mut self, is_chosen: impl Fn(NodeId) -> bool, state: MemberState) {
         let member = |node| {
             let state = self.fleet.state(node).filter(|_| !is_chosen(node)).unwrap_or(state);
-            Member { state, ..Member::new(node, String::new()) }
+            Member { state, ..self.setup.layout.member(node) }
         };
         self.fleet = Fleet::new(&self.nodes().map(member).collect::<Vec<_>>());
     }
@@ -76,6 +76,20 @@ impl World {
                     self.give(life, &Input::Lend(volume, leaving, joining, neighbour));
                 }
                 Order::FillIn(volume) => self.give(life, &Input::FillIn(volume)),
+            }
+        }
+        self.probe(life);
+    }
+
+    /// Has the nodes that a planner asks for answer it, if they run and can be reached.
+    fn probe(&mut self, life: Life) {
+        let (now, at) = (self.now(), life.node.0 as usize - 1);
+        let clock = self.machines[at].clock.read(now);
+        let Some(daemon) = &mut self.machines[at].daemon else { return };
+        for node in daemon.planner.poll_probes(clock, &self.fleet) {
+            let runs = self.machine(node).daemon.as_ref().is_some_and(|it| it.paused_until <= now);
+            if runs && self.network.connects(life.node, node, now) {
+                self.daemon(life).expect("it has a life").planner.handle_answer(clock, node);
             }
         }
     }

@@ -22,7 +22,7 @@ const AFTER_REST: Duration = Duration::from_secs(1);
 const REBUILD_TIMEOUT: Duration = Duration::from_mins(1);
 
 /// How often a condition that is being waited for is looked at.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How long the workers go on after the cluster has recovered.
 const ENCORE: Duration = Duration::from_millis(700);
@@ -60,6 +60,10 @@ pub enum Failure {
     SickDisk(Operation),
     #[error("all is well, and yet at {at:?} it has not come about that {hope}\n{state}")]
     Stuck { hope: &'static str, at: Duration, state: String },
+    #[error(
+        "its seats were lent, and yet volume {volume} has been stopped since {since:?}\n{state}"
+    )]
+    Stopped { volume: VolumeId, since: Duration, state: String },
     #[error("the copy of volume {volume} on node {node} is wrong: {how}")]
     Copies { volume: VolumeId, node: NodeId, how: String },
     #[error("a watcher has been misled: {0}")]
@@ -76,7 +80,7 @@ impl World {
     /// Runs a scenario. A wrong answer is reported before any other failure.
     pub fn play(&mut self, scenario: &Scenario) -> Result<(), Failure> {
         let played = self.prepare().and_then(|()| {
-            self.suffer(scenario);
+            self.suffer(scenario)?;
             self.recover(scenario)?;
             // If the only disk that was left could not be read, the workload's files are gone.
             let mut copies = self.map.placements.iter().flat_map(|it| self.copies(it.volume));
@@ -115,7 +119,7 @@ impl World {
         self.failure.take().map_or(Ok(()), Err)
     }
 
-    fn suffer(&mut self, scenario: &Scenario) {
+    fn suffer(&mut self, scenario: &Scenario) -> Result<(), Failure> {
         self.is_hiring = true;
         self.tend_trash();
         self.run_init();
@@ -127,9 +131,13 @@ impl World {
             self.calm_at = self.calm_at.max(self.now() + fault.at);
             self.queue.after(fault.at, Event::InjectedFault(fault));
         }
+        if let Some(life) = self.setup.seats_life {
+            self.live_through(life)?;
+        }
         while self.now() <= self.calm_at {
             self.run_until(self.calm_at + Duration::from_micros(1));
         }
+        Ok(())
     }
 
     fn recover(&mut self, scenario: &Scenario) -> Result<(), Failure> {
@@ -190,6 +198,7 @@ impl World {
             world.map.placements.iter().all(|entry| {
                 let copies = world.copies(entry.volume);
                 replaced.is_none_or(|node| !entry.copies.contains(&node))
+                    && world.is_rightly_placed(entry)
                     && copies.iter().all(|it| it.joining.or(it.handing_to).is_none() && !it.thin)
             })
         })?;
@@ -288,7 +297,7 @@ impl World {
         self.wait_up_to(PROGRESS_TIMEOUT, hope, holds)
     }
 
-    fn wait_up_to(
+    pub fn wait_up_to(
         &mut self,
         limit: Duration,
         hope: &'static str,
@@ -305,7 +314,7 @@ impl World {
         Ok(())
     }
 
-    fn describe(&self) -> String {
+    pub fn describe(&self) -> String {
         let mut state = String::new();
         for daemon in self.machines.iter().filter_map(|machine| machine.daemon.as_ref()) {
             let status = daemon.status();

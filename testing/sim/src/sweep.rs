@@ -24,7 +24,7 @@ pub struct Run {
 
 /// Runs a scenario, perhaps with a bug planted, and perhaps printing all that happens.
 pub fn run(scenario: &Scenario, bug: Option<Bug>, is_traced: bool) -> Run {
-    let mut world = World::new(scenario.setup, is_traced);
+    let mut world = World::new(&scenario.setup, is_traced);
     plant(bug);
     let played = panic::catch_unwind(AssertUnwindSafe(|| world.play(scenario)));
     plant(None);

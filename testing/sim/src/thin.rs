@@ -72,11 +72,13 @@ impl Scenario {
 }
 
 impl World {
-    /// The fleet has no sites, so every other seed takes the staying replica for the thin copy's neighbour.
+    /// In a fleet without racks or sites, every other seed takes the staying replica for the thin copy's neighbour.
     pub fn pretend_neighbour(&self, volume: VolumeId, leaving: NodeId) -> Option<NodeId> {
         let Placement { copies, primary, .. } = &self.map.placements[volume.0 as usize];
         let staying = copies.iter().copied().find(|node| ![leaving, *primary].contains(node));
-        staying.filter(|_| self.setup.plan.seed.is_multiple_of(2))
+        staying.filter(|_| {
+            self.setup.layout.domains.is_none() && self.setup.plan.seed.is_multiple_of(2)
+        })
     }
 
     /// After a change of copies, at most one may be thin, and every other and the owner must have reached
