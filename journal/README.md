@@ -139,6 +139,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Background work that follows the size of the node](background-work.md)
 - [Thin copies: staying writable after a second fault](thin-copies.md)
 - [A thin copy lets a full one win](thin-copies-in-elections.md)
+- [A thin copy stays thin until it is whole](filling-in-thin-copies.md)
 - [A site and then a server, with every server at its peak](two-losses-at-the-peak.md)
 - [A node without its copies serves as a client](absent-copies.md)
 - [Retiring protocol version 1, and migrating a cluster of release 0.2](migration.md)
@@ -678,6 +679,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [TH11. Sound nodes were fenced when a thin copy won the election](bugs/th11-thin-winner-fences-sound-nodes.md)
 - [CR3, CR4, CR5, CR8. A thin copy won elections that a full copy could have won](bugs/cr3-thin-copy-wins.md)
 - [CR10. `node drain` succeeded while a thin copy was being filled in](bugs/cr10-drain-ends-during-a-fill-in.md)
+- [CR1, CR9. A thin copy confirmed nothing while it was filled in, which could last for ever](bugs/cr1-second-death-during-a-fill-in.md)
+- [KN1. One site confirmed mail alone while another could have had it](bugs/kn1-one-site-confirms-alone.md)
 - [TA1. A claim that a cut had wasted was never repeated](bugs/ta1-wasted-claim.md)
 - [MA3. The manual's way to hand Postfix's mail to Dovecot bounced all of it](bugs/ma3-postfix-by-lmtp.md)
 - [EX1. Dovecot dropped a waiting `EXPUNGE` or `STORE`](bugs/ex1-expunge-is-dropped.md)

@@ -30,12 +30,12 @@ T votes and acknowledges like any member, so the rules for logs, elections and l
    Contents of up to 512 bytes live in their rows, and travel with them. Only an import that starts from nothing leaves bytes out, so absence never replaces a sound byte.
 6. **A thin copy exports only to a copy that has reached its horizon**, or that may do without as much. Asked for a patch of old bytes, it answers that it lacks them.
 7. **A copy that lacks more than its seat allows takes no records**, and imports everything again. That happens if a full seat gets a disk from a time when its copy was thin.
-   It is also how a thin copy is *filled in*: the primary makes its seat a full one. Such an import resends everything, so it is withheld if it would put damage over any byte that the copy has.
+   Before version 6 it is also how a thin copy is [*filled in*](filling-in-thin-copies.md). Such an import resends everything, so it is withheld if it would put damage over any byte that the copy has.
    A damaged primary first asks a thin copy for patches, whether that is a member, a learner or a former member.
 8. **A thin copy never serves.** It [lets a full copy win](thin-copies-in-elections.md). As a last resort it wins, ships its records and hands over. Every quorum has a full copy.
 9. **Nothing is erased while a member is thin.** The change log is kept from the horizon, within its usual bound, so the owner returns by catching up. Beyond that bound the export walks the index, and still sends only what has changed.
 10. **The owner gets its seat back at once**, as soon as it has caught up. It may do so in the epoch in which it left, and so may T, since acknowledgements from an earlier stay carry lower round numbers.
-11. **A site does not confirm alone.** The seat names the full copy that shares T's site. Those two commit without the third only while that one is out of sync, or [straggles](#a-slow-survivor).
+11. **A site does not confirm alone.** The seat names the full copy that shares T's site. Those two commit without the third only while that one is out of sync. A straggler [used to count as that](bugs/kn1-one-site-confirms-alone.md).
 12. **If only T can lead and the others are below its horizon**, they import from the owner first, and then from T.
 13. **The operator can reseat the owner.** If T and one full copy are given up, the owner answers and the loss is accepted, the last full copy wins alone. Its first membership names the owner in T's place, so it confirms nothing until the owner has caught up.
 

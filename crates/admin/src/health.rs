@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_engine::Unfinished;
-use emberfs_replication::{RoleName, VolumeStatus, WaitingFor};
+use emberfs_replication::{FillIn, RoleName, VolumeStatus, WaitingFor};
 use emberfs_types::{JunctionStage, NodeId, ThinSeat, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -464,6 +464,10 @@ fn thin_seat(copy: &VolumeStatus) -> Option<String> {
         _ if copy.waiting_for.is_some() => {
             "Keep that node's disks, which may have the last of the old mail"
         }
+        _ if copy.fill_in == Some(FillIn::NoRoom) => {
+            "Its node has no room for the old mail. Add a disk there, or a server"
+        }
+        _ if copy.fill_in.is_some() => "It is being made a full copy. Leave its node running",
         RoleName::Primary => "So old mail has one copy less. Bring that node back",
         _ => return None,
     };

@@ -184,6 +184,7 @@ caught! { thin::ThinCopies:
     catches_a_gap_between_a_thin_copy_and_its_owner: thin(thin::BRIDGED), HorizonWithoutOwner => BRIDGED;
     catches_a_seat_below_the_horizon_of_a_later_thin_copy: thin(thin::KEPT), SeatBelowHorizon => KEPT;
     catches_an_import_of_what_a_thin_copy_lacks: thin(thin::WHOLE), ExportBelowHorizon => WHOLE;
+    catches_old_bytes_from_a_copy_that_lacks_them: thin(thin::WHOLE), BackfillBelowHorizon => WHOLE;
     catches_an_owner_erased_beside_a_thin_copy: thin(thin::OWNED), ThinPassesForSound => OWNED;
     catches_a_second_thin_copy: thin(thin::KEPT), SecondThinCopy => KEPT;
     catches_a_thin_copy_that_serves: thin(thin::WHOLE), ThinServes => WHOLE;

@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use emberfs_replication::{RoleName, VolumeStatus};
-use emberfs_types::{NodeId, Placement, Position, VolumeId};
+use emberfs_types::{Epoch, NodeId, Placement, Position, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::event_queue::Time;
 use crate::layout::{Domains, Layout};
+use crate::outages::Reach;
 use crate::phases::POLL_INTERVAL;
 use crate::scenario::{millis, pick};
 use crate::world::World;
@@ -32,6 +33,8 @@ pub struct SeatsLife {
     takes_domain: bool,
     /// Its time counts from when the last seat is lent.
     further: InjectedFault,
+    /// Whether it comes instead as soon as a thin copy is being filled in, or once that would have begun.
+    aims_at_fill_in: bool,
     /// What each chunk takes meanwhile, so that a small volume is as slow to copy as a large one.
     chunk_time: Duration,
 }
@@ -92,7 +95,9 @@ impl Scenario {
             trouble: pick(rng, troubles),
         };
         let chunk_time = Duration::from_millis(pick(rng, &[0, 30, 150]));
-        setup.seats_life = Some(SeatsLife { absence, takes_domain, further, chunk_time });
+        let aims_at_fill_in = rng.random();
+        setup.seats_life =
+            Some(SeatsLife { absence, takes_domain, further, aims_at_fill_in, chunk_time });
         Self { setup, faults: Vec::new(), loses_a_node: false }
     }
 }
@@ -100,8 +105,12 @@ impl Scenario {
 impl World {
     /// Injects the two faults, and checks the first rule.
     pub fn live_through(&mut self, life: SeatsLife) -> Result<(), Failure> {
-        let SeatsLife { absence, takes_domain, further, chunk_time } = life;
+        let SeatsLife { absence, takes_domain, further, aims_at_fill_in, chunk_time } = life;
         self.run_until(self.now() + absence.at);
+        // A far primary has handed over by itself. That counts beside the next fault, as an ordered move does (J15b).
+        if self.map.placements.iter().any(|entry| entry.epoch > Epoch(1)) {
+            self.disturb(Reach::Routine, self.now());
+        }
         self.befall(absence);
         let (first, layout) = (self.last_victim, self.setup.layout);
         let is_absent =
@@ -123,17 +132,22 @@ impl World {
 
         self.network.chunk_time = chunk_time;
         let mut watch = Watch::default();
-        watch.follow(self, further.at)?;
-        let is_filling_in = |entry: &Placement| {
-            self.served(entry.volume).is_some_and(|it| it.replicas.iter().any(|it| it.is_unfilled))
-        };
-        let amid_fill_in = self.map.placements.iter().any(is_filling_in);
+        let latest = self.setup.repair_after.unwrap_or_default() + STOP_MAX;
+        let due = self.now() + if aims_at_fill_in { latest } else { further.at };
+        while self.now() < due && !(aims_at_fill_in && self.is_any_filling_in()) {
+            watch.follow(self, POLL_INTERVAL)?;
+        }
         self.coverage.further_faults += 1;
-        self.coverage.faults_amid_fill_ins += u64::from(amid_fill_in);
+        self.coverage.faults_amid_fill_ins += u64::from(self.is_any_filling_in());
         self.befall(further);
         let kept = watch.follow(self, further.lasts.max(STOP_MAX) + STOP_MAX / 2);
         self.network.chunk_time = Duration::ZERO;
         kept
+    }
+
+    fn is_any_filling_in(&self) -> bool {
+        let mut served = self.map.placements.iter().filter_map(|it| self.served(it.volume));
+        served.any(|copy| copy.fill_in.is_some() || copy.replicas.iter().any(|it| it.is_unfilled))
     }
 
     /// Whether a volume has three members in sync, and none of these.

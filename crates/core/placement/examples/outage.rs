@@ -289,6 +289,7 @@ impl Node {
             | StoreJob::Warm(..)
             | StoreJob::Repair(..)
             | StoreJob::FlushPatches(_)
+            | StoreJob::Backfill(..)
             | StoreJob::ReadPatch(..) => return None,
         })
     }

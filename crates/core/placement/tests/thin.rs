@@ -188,11 +188,11 @@ fn a_drain_makes_way_for_the_thin_copy_of_an_absent_replica() {
 }
 
 #[test]
-fn the_only_spare_node_is_filled_in_unless_the_volume_would_stop() {
+fn the_only_spare_node_is_filled_in_even_while_the_other_replica_is_behind() {
     let mut primary = Primary::new(4, false);
     assert_eq!(primary.lend(B).node, NodeId(4));
     primary.copy.replicas[1].degraded = true;
-    assert_eq!(primary.next_order(2 * GRACE), None);
+    assert!(matches!(primary.next_order(2 * GRACE), Some((_, Order::FillIn(V)))));
     primary.copy.replicas[1].degraded = false;
     assert_eq!(primary.next_order(1), Some((0, Order::FillIn(V))));
 }

@@ -25,10 +25,12 @@ use crate::election::vote::Ballot;
 use crate::log::Log;
 use crate::map::MapView;
 use crate::membership::decommission::Erasure;
+use crate::membership::fill_in::FillInReport;
 use crate::membership::thin::Horizon;
 use crate::membership::versions::Members;
 use crate::message::{Condition, RecoveryState, Topic};
 use crate::repair::Repairs;
+use crate::resync::backfill::{Backfill, Supplier};
 use crate::resync::export::Exports;
 use crate::resync::import::Imports;
 use crate::resync::joining::Unfinished;
@@ -78,6 +80,9 @@ pub(crate) struct VolumeCopy {
     pub logged: Logged,
     pub imports: Imports,
     pub exports: Exports,
+    pub backfill: Backfill,
+    pub supplier: Supplier,
+    pub fill_in_report: Option<FillInReport>,
     pub unfinished: Option<Unfinished>,
     pub repairs: Repairs,
     pub erasure: Erasure,
@@ -140,6 +145,9 @@ impl VolumeCopy {
             logged: Logged::default(),
             imports: Imports::recover(stored, now),
             exports: Exports::default(),
+            backfill: Backfill::default(),
+            supplier: Supplier::default(),
+            fill_in_report: None,
             unfinished: None,
             repairs: Repairs::new(stored),
             erasure: Erasure::None,
@@ -232,6 +240,7 @@ impl VolumeCopy {
         deadline = deadline.min(self.map.advance(cx, self.volume));
         self.deadline = deadline.min(self.import(cx)).min(self.export(cx)).min(self.digest(cx));
         self.deadline = self.deadline.min(self.repair(cx)).min(self.report_if_bare(cx));
+        self.deadline = self.deadline.min(self.backfill(cx)).min(self.supply_old_bytes(cx));
         self.serve_repairs(cx);
         self.unstage(cx);
         self.note_caught_up(cx);
@@ -304,6 +313,12 @@ impl VolumeCopy {
             Topic::NoExport(transfer) => self.imports.handle_refusal(cx.now, transfer),
             Topic::PatchRequest(request) => self.repairs.handle_request(from, request),
             Topic::Patch(transfer, patch) => self.repairs.handle_patch(from, transfer, patch),
+            Topic::FillIn(version) => self.handle_fill_in(cx, version),
+            Topic::FillingIn(version, state) => self.handle_filling_in(cx, from, version, state),
+            Topic::OldBytesRequest(request) => self.supplier.handle_request(from, request),
+            Topic::OldBytes(transfer, patch) => {
+                self.backfill.handle_answer(cx, from, transfer, patch);
+            }
             Topic::DecommissionRequest(request) => {
                 self.handle_decommission_request(cx, from, request, None);
             }

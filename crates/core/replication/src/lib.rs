@@ -71,7 +71,7 @@ pub use integrity::Loss;
 pub use message::Message;
 pub use probation::PROBATION_MAX;
 pub use replicator::Replicator;
-pub use status::{Rebuild, ReplicaStatus, RoleName, Status, VolumeStatus, WaitingFor};
+pub use status::{FillIn, Rebuild, ReplicaStatus, RoleName, Status, VolumeStatus, WaitingFor};
 pub use stragglers::STRAGGLER_LIMIT;
 pub use totals::NodeTotals;
 

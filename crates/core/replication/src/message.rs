@@ -37,9 +37,9 @@ impl Message {
         )
     }
 
-    /// Whether this message is a chunk of a snapshot. Those are large, and no call waits for them.
+    /// Whether this message is a chunk of a snapshot, or of a thin copy's old bytes. Those are large, and no call waits for them.
     pub fn is_chunk(&self) -> bool {
-        matches!(self.body, Body::About(_, Topic::SnapshotChunk(_)))
+        matches!(self.body, Body::About(_, Topic::SnapshotChunk(_) | Topic::OldBytes(..)))
     }
 
     /// Whether this message is only a hint, which may wait for another.
@@ -149,6 +149,14 @@ pub(crate) enum Topic {
     Watermark(Epoch, StoredPositions),
     /// Records that follow this position in its epoch, from a thin copy during a pre-vote. It came with version 6.
     Relay(Position, Vec<Record>),
+    /// The primary that issued this membership wants its thin copy to become a full one. It came with version 6.
+    FillIn(MembershipVersion),
+    /// The thin copy's answer. It came with version 6.
+    FillingIn(MembershipVersion, crate::FillIn),
+    /// A thin copy asks for some of its old bytes. It came with version 6.
+    OldBytesRequest(PatchRequest),
+    /// A full copy's answer, which has no patch if it cannot read them now. It came with version 6.
+    OldBytes(TransferId, Option<Patch>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -305,7 +305,7 @@ impl VolumeCopy {
     }
 
     /// Whether the shared area holds exactly what is committed up to some position, and goes on doing so.
-    fn is_area_settled(&self) -> bool {
+    pub fn is_area_settled(&self) -> bool {
         self.map.has_read()
             && self.area.is_readable()
             && !self.is_ahead_of_commit()

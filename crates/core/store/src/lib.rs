@@ -17,6 +17,7 @@
 
 #![forbid(unsafe_code)]
 
+mod backfill;
 mod changed;
 mod changes;
 pub mod checksum;

@@ -362,7 +362,7 @@ fn keys_of(volume: VolumeId, &Block { inode, start, end }: &Block) -> Range<Key>
 
 /// Calls `visit` with the file, offset and extent of each extent in `keys`, trimmed to that range,
 /// until it returns false.
-fn each_extent(
+pub fn each_extent(
     view: &impl View,
     keys: &Range<Key>,
     mut visit: impl FnMut(InodeId, u64, Extent<'_>) -> bool,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use emberfs_types::{Damage, StoreEvent, StoreJob, StoredCopy, VolumeId};
+use emberfs_types::{Damage, Lack, StoreEvent, StoreJob, StoredCopy, VolumeId};
 
 use crate::Medium;
 use crate::{Exports, Fault, MemoryMedium, OpenError, OwnBytes, Reader, Sweep, Writer, read_patch};
@@ -16,18 +16,26 @@ pub struct Worker<M: Medium = MemoryMedium> {
     writer: Writer<M>,
     exports: Exports<M::Snapshot>,
     scrub: Sweep,
+    backfill_bytes: usize,
 }
 
 impl<M: Medium> Worker<M> {
     /// Opens a medium, which may be empty.
     pub fn open(medium: M) -> Result<Self, OpenError> {
         let writer = Writer::open(medium.clone())?;
-        Ok(Self { medium, writer, exports: Exports::default(), scrub: Sweep::default() })
+        Ok(Self {
+            medium,
+            writer,
+            exports: Exports::default(),
+            scrub: Sweep::default(),
+            backfill_bytes: usize::MAX,
+        })
     }
 
-    /// See [`Exports::set_chunk_bytes`].
+    /// See [`Exports::set_chunk_bytes`]. It limits a backfill's requests too.
     pub fn set_chunk_bytes(&mut self, bytes: usize) {
         self.exports.set_chunk_bytes(bytes);
+        self.backfill_bytes = bytes;
     }
 
     /// See [`Writer::set_exact_records`].
@@ -129,6 +137,17 @@ impl<M: Medium> Worker<M> {
             StoreJob::FlushPatches(volume) => {
                 self.medium.make_durable()?;
                 vec![StoreEvent::PatchesFlushed(volume)]
+            }
+            StoreJob::Backfill(volume, supply, bytes) => {
+                let event = self.writer.backfill(
+                    volume,
+                    supply.as_ref(),
+                    bytes.min(self.backfill_bytes),
+                )?;
+                if matches!(event, StoreEvent::Backfilled(_, Lack::Nothing, _)) {
+                    self.medium.make_durable()?;
+                }
+                vec![event]
             }
             StoreJob::ReadPatch(volume, id, request) => {
                 read_patch(&self.medium.urgent_snapshot(), volume, id, &request)

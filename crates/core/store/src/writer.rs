@@ -10,10 +10,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use emberfs_types::{
-    Block, Chunk, Damage, Index, InodeId, Patch, Position, Record, Staged, StoreEvent, StoredCopy,
-    VolumeId,
+    Block, Chunk, Damage, Index, InodeId, Lack, Patch, Position, Record, Staged, StoreEvent,
+    StoredCopy, Supply, VolumeId,
 };
 
+use crate::backfill::{self, Cursor};
 use crate::changes::{self, Recorder};
 use crate::chunk::Body;
 use crate::digest::Digest;
@@ -59,6 +60,8 @@ pub struct Writer<M> {
     /// For each copy with more suspect blocks than one inspection reads: where the last one began, and
     /// where it stopped.
     inspected: BTreeMap<VolumeId, [Option<Block>; 2]>,
+    /// For each thin copy that is being filled in, how far that has come.
+    backfills: BTreeMap<VolumeId, Cursor>,
     /// Whether the medium has its format row. The row is written with the first batch, so that
     /// opening needs no free space.
     labelled: bool,
@@ -97,7 +100,7 @@ impl<M: Medium> Writer<M> {
         }
         drop(view);
         let labelled = format.is_some();
-        let (imports, unstaged, retention, inspected) = Default::default();
+        let (imports, unstaged, retention, inspected, backfills) = Default::default();
         Ok(Self {
             medium,
             copies,
@@ -106,6 +109,7 @@ impl<M: Medium> Writer<M> {
             unstaged,
             retention,
             inspected,
+            backfills,
             labelled,
             broken: false,
         })
@@ -193,6 +197,7 @@ impl<M: Medium> Writer<M> {
         own: &OwnBytes,
     ) -> Result<StoreEvent, Fault> {
         self.unless_broken(|this| {
+            this.backfills.remove(&volume);
             let opened = Body::open(chunk).filter(|(body, _)| this.fits(volume, body));
             let Some((mut body, checksum)) = opened else {
                 return Ok(this.refuse_import(volume));
@@ -372,6 +377,49 @@ impl<M: Medium> Writer<M> {
             }
             let report = patch::report(&medium.view(), volume, inspection.damaged)?;
             Ok(StoreEvent::Inspected(volume, report.into()))
+        })
+    }
+
+    /// Does a [`StoreJob::Backfill`](emberfs_types::StoreJob::Backfill). A patch that may be of another state
+    /// is ignored. [`Lack::Nothing`] must be made durable before it is passed on.
+    pub fn backfill(
+        &mut self,
+        volume: VolumeId,
+        supply: Option<&Supply>,
+        bytes: usize,
+    ) -> Result<StoreEvent, Fault> {
+        self.unless_broken(|this| {
+            let (medium, mut row) = (this.medium.clone(), this.row(volume));
+            let StoredCopy { digested, horizon, incomplete, staged, .. } = row.stored;
+            assert!(incomplete.is_none() && staged.is_none(), "backfilling amid an import");
+            let (mut batch, mut damaged) = (medium.batch(), Vec::new());
+            match supply {
+                Some(Supply::Patch(Patch { snapshot, body }))
+                    if snapshot.index >= horizon
+                        && snapshot.is_within(digested, &row.epoch_ends) =>
+                {
+                    let body = patch::Body::open(body).unwrap_or_default();
+                    backfill::fill(&medium.view(), &mut batch, volume, body)?;
+                    this.commit(batch, volume, row)?;
+                }
+                Some(Supply::Nowhere(request)) => {
+                    damaged = backfill::give_up(&medium.view(), &mut batch, volume, request)?;
+                    row.stored.has_suspect_blocks |= !damaged.is_empty();
+                    this.commit(batch, volume, row)?;
+                }
+                Some(Supply::Patch(_)) | None => drop(batch),
+            }
+            let cursor = this.backfills.entry(volume).or_insert_with(|| Cursor::new(volume));
+            let lack = cursor.search(&medium.view(), volume, bytes)?;
+            // The damage is reported first, so that the copy never passes for a full and sound one.
+            let lack = if damaged.is_empty() { lack } else { Lack::Unknown };
+            if lack == Lack::Nothing {
+                let mut row = this.row(volume);
+                row.stored.horizon = Index(0);
+                this.commit(medium.batch(), volume, row)?;
+                this.backfills.remove(&volume);
+            }
+            Ok(StoreEvent::Backfilled(volume, lack, damaged))
         })
     }
 

@@ -2,10 +2,11 @@
 
 mod support;
 
+use bytes::Bytes;
 use emberfs_store::{Difference, Medium, MemoryMedium, Scrub, Worker};
 use emberfs_types::{
-    Block, Chunk, Damage, ExportId, Index, InodeId, Kind, Patch, Query, Reading, ResumePoint,
-    StoreEvent, StoreJob, StoredCopy, Wanted,
+    Block, Chunk, Damage, ExportId, Index, InodeId, Kind, Lack, Patch, Query, Reading, ResumePoint,
+    StoreEvent, StoreJob, StoredCopy, Supply, Wanted,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -291,4 +292,100 @@ fn a_scrub_compares_a_thin_copy_by_its_rows() {
     full.run(history.after(known));
     thin.run(other.after(known));
     assert_eq!(scrub(&full_disk).differences(&scrub(&thin_disk)), [Difference::File(file)]);
+}
+
+fn backfill(thin: &mut Worker, supply: Option<Supply>, bytes: usize) -> (Lack, Vec<Block>) {
+    match &thin.run(StoreJob::Backfill(VOLUME, supply, bytes))[..] {
+        [StoreEvent::Backfilled(_, lack, damaged)] => (lack.clone(), damaged.clone()),
+        events => panic!("{events:?}"),
+    }
+}
+
+fn old_bytes(source: &mut Worker, request: &Bytes) -> Patch {
+    match source.run(StoreJob::ReadPatch(VOLUME, ExportId(1), request.clone())).pop() {
+        Some(StoreEvent::PatchRead(_, _, Some(patch))) => patch,
+        event => panic!("{event:?}"),
+    }
+}
+
+#[test]
+fn a_thin_copy_becomes_whole_from_old_and_repeated_patches_while_it_digests_and_crashes() {
+    for seed in 0..100 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut history = History::random(&mut rng, 80);
+        let (horizon, mut full) = (history.end(), digest(&history));
+        let (disk, mut thin) = thin_copy_of(&mut full, horizon);
+        thin.run(StoreJob::Checkpoint);
+        let mut patches = Vec::new();
+        loop {
+            let supply = patches.get(rng.random_range(0..=patches.len())).or(patches.last());
+            let supply = supply.cloned().map(Supply::Patch);
+            match backfill(&mut thin, supply, rng.random_range(1..50_000)).0 {
+                Lack::Bytes(request) => {
+                    patches.drain(..patches.len().saturating_sub(1));
+                    patches.push(old_bytes(&mut full, &request));
+                }
+                Lack::Nothing => break,
+                Lack::Unknown | Lack::Room => {}
+            }
+            assert_eq!(stored(&thin).horizon, horizon);
+            history.grow(&mut rng, 2);
+            if rng.random_ratio(1, 8) {
+                disk.crash();
+                thin = Worker::open(disk.clone()).unwrap();
+            }
+            thin.run(history.after(stored(&thin).digested.index));
+            if rng.random() {
+                full.run(history.after(stored(&full).digested.index));
+                thin.run(StoreJob::Checkpoint);
+            }
+        }
+        disk.crash();
+        let thin = Worker::open(disk).unwrap();
+        assert_eq!((stored(&thin).horizon, thin.scrub_all()), (Index(0), Vec::new()));
+        history.check(&thin.reader(), history.records.len());
+    }
+}
+
+#[test]
+fn old_bytes_are_not_taken_from_beyond_the_copy_or_from_before_its_horizon() {
+    let mut history = History::default();
+    let file = history.create(Kind::File);
+    history.append(file, 5000);
+    let mut before = digest(&history);
+    history.write(file, 0, 5000);
+    let (horizon, mut full) = (history.end(), digest(&history));
+    let (_, mut thin) = thin_copy_of(&mut full, horizon);
+    history.write(file, 0, 5000);
+    full.run(history.after(horizon));
+    let (Lack::Bytes(request), _) = backfill(&mut thin, None, 1 << 20) else { panic!() };
+    for source in [&mut before, &mut full] {
+        let supply = Supply::Patch(old_bytes(source, &request));
+        assert_eq!(backfill(&mut thin, Some(supply), 1 << 20).0, Lack::Bytes(request.clone()));
+    }
+}
+
+#[test]
+fn old_bytes_that_no_copy_has_become_damage_unless_they_have_been_overwritten() {
+    let (mut history, file, horizon, mut full) = mailbox();
+    let (disk, mut thin) = thin_copy_of(&mut full, horizon);
+    let (Lack::Bytes(request), _) = backfill(&mut thin, None, 1 << 20) else { panic!() };
+    let known = history.end();
+    history.write(file, 70_000, 100);
+    for copy in [&mut thin, &mut full] {
+        copy.run(history.after(known));
+    }
+    let (_, damaged) = backfill(&mut thin, Some(Supply::Nowhere(request)), 1 << 20);
+    assert_eq!(damaged.iter().map(|it| it.end - it.start).sum::<u64>(), 199_900);
+    assert_eq!(backfill(&mut thin, None, 1 << 20).0, Lack::Nothing);
+
+    disk.crash();
+    let mut thin = Worker::open(disk).unwrap();
+    assert!(stored(&thin).has_suspect_blocks);
+    assert!(matches!(read(&thin, file, 0, 10), Err(Damage::Block(..))));
+    assert_eq!(read(&thin, file, 70_000, 100), read(&full, file, 70_000, 100));
+    let events = thin.run(StoreJob::Repair(VOLUME, Vec::new(), None));
+    let [StoreEvent::Inspected(_, report)] = &events[..] else { panic!("{events:?}") };
+    thin.run(StoreJob::Repair(VOLUME, Vec::new(), Some(old_bytes(&mut full, &report.request))));
+    history.check(&thin.reader(), history.records.len());
 }

@@ -296,6 +296,28 @@ pub struct Patch {
     pub body: Bytes,
 }
 
+/// What has come of a thin copy's last request for old bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Supply {
+    /// A full copy's answer. It is right for a copy that has digested at least as far.
+    Patch(Patch),
+    /// No full copy has the bytes of this request sound. They become damaged blocks, as they would in an import.
+    Nowhere(Bytes),
+}
+
+/// What a thin copy still lacks, after a [`StoreJob::Backfill`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Lack {
+    /// What to ask for next, as in [`DamageReport::request`].
+    Bytes(Bytes),
+    /// The search has to go on.
+    Unknown,
+    /// More old bytes would take the room that new ones need.
+    Room,
+    /// The copy is a full one now, and that is durable.
+    Nothing,
+}
+
 /// One read of a volume in the shared area.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[expect(missing_docs, reason = "the variants explain their fields")]
@@ -461,6 +483,8 @@ pub enum StoreJob {
     Repair(VolumeId, Vec<Block>, Option<Patch>),
     /// Makes the patches that have been applied durable. Later jobs do not wait for it.
     FlushPatches(VolumeId),
+    /// Puts old bytes in a thin copy that has nothing staged, and finds about so many more that it lacks.
+    Backfill(VolumeId, Option<Supply>, usize),
     /// Answers another copy's [`DamageReport::request`] from a snapshot.
     ReadPatch(VolumeId, ExportId, Bytes),
     /// Reads for a call that is waiting, and so does not queue behind other jobs.
@@ -495,6 +519,8 @@ pub enum StoreEvent {
     Inspected(VolumeId, Box<DamageReport>),
     /// A [`StoreJob::FlushPatches`] has ended.
     PatchesFlushed(VolumeId),
+    /// A [`StoreJob::Backfill`] has ended, and has stored these blocks as damaged.
+    Backfilled(VolumeId, Lack, Vec<Block>),
     /// A [`StoreJob::ReadPatch`] has ended. There is no patch if the copy is unreadable.
     PatchRead(VolumeId, ExportId, Option<Patch>),
     /// A fetch has ended.
@@ -544,6 +570,7 @@ impl StoreEvent {
             | Self::Erased(volume, _)
             | Self::Inspected(volume, _)
             | Self::PatchesFlushed(volume)
+            | Self::Backfilled(volume, ..)
             | Self::PatchRead(volume, ..)
             | Self::Deferred(volume)
             | Self::StillQueued(volume, _)

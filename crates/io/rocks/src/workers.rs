@@ -9,7 +9,10 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use emberfs_host::{BulkWork, give_way, on_bulk_processors};
 use emberfs_store::{Exports, Fault, INLINE_MAX, Medium, read_patch};
-use emberfs_types::{Damage, ExportId, Fetch, Record, StoreEvent, StoreJob, VolumeId, Wanted};
+use emberfs_types::{
+    Block, Damage, ExportId, Fetch, Lack, Patch, Record, StoreEvent, StoreJob, Supply, VolumeId,
+    Wanted,
+};
 
 use crate::cold::WaitingImports;
 use crate::scrubs::PendingScrubs;
@@ -99,11 +102,10 @@ pub fn digest(
                 shared.report(with_room(shared, 0, erase)?.unwrap_or_else(StoreEvent::Damaged));
             }
             StoreJob::Repair(volume, suspects, patch) => {
-                let bytes = patch.as_ref().map_or(0, |patch| patch.body.len() as u64);
-                let repair = || lock(&shared.writer).repair(volume, &suspects, patch.as_ref());
-                let event = with_room(shared, bytes, repair)?.unwrap_or_else(StoreEvent::Damaged);
-                lock(&shared.counters).imported_bytes += bytes;
-                shared.report(event);
+                repair(shared, volume, &suspects, patch.as_ref())?;
+            }
+            StoreJob::Backfill(volume, supply, bytes) => {
+                backfill(shared, volume, supply.as_ref(), bytes, once_durable)?;
             }
             StoreJob::FlushPatches(volume) => {
                 forward(once_durable, StoreEvent::PatchesFlushed(volume))?;
@@ -163,6 +165,7 @@ fn must_follow_imports(job: &StoreJob) -> Option<VolumeId> {
         | StoreJob::Unstage(volume)
         | StoreJob::Forfeit(volume)
         | StoreJob::Erase(volume, ..)
+        | StoreJob::Backfill(volume, ..)
         | StoreJob::Repair(volume, ..) => Some(volume),
         _ => None,
     }
@@ -188,6 +191,44 @@ fn import(
             event @ StoreEvent::Imported(..) if chunk.last => forward(once_durable, event)?,
             event => shared.report(event),
         }
+    }
+    Ok(())
+}
+
+fn repair(
+    shared: &Shared,
+    volume: VolumeId,
+    suspects: &[Block],
+    patch: Option<&Patch>,
+) -> Result<(), Stopped> {
+    let bytes = patch.map_or(0, |patch| patch.body.len() as u64);
+    let repair = || lock(&shared.writer).repair(volume, suspects, patch);
+    let event = with_room(shared, bytes, repair)?.unwrap_or_else(StoreEvent::Damaged);
+    lock(&shared.counters).imported_bytes += bytes;
+    shared.report(event);
+    Ok(())
+}
+
+/// Stores a thin copy's old bytes. It asks for no more while space is tight, since the copy must go on
+/// confirming new ones. Ageing has begun by then.
+fn backfill(
+    shared: &Shared,
+    volume: VolumeId,
+    supply: Option<&Supply>,
+    bytes: usize,
+    once_durable: &Sender<StoreEvent>,
+) -> Result<(), Stopped> {
+    let stored = if let Some(Supply::Patch(it)) = supply { it.body.len() as u64 } else { 0 };
+    let job = || lock(&shared.writer).backfill(volume, supply, bytes);
+    let event = on_bulk_processors(|| with_room(shared, stored, job))?;
+    lock(&shared.counters).imported_bytes += stored;
+    let is_tight = lock(&shared.space_monitor).is_tight();
+    match event.unwrap_or_else(StoreEvent::Damaged) {
+        event @ StoreEvent::Backfilled(_, Lack::Nothing, _) => forward(once_durable, event)?,
+        StoreEvent::Backfilled(_, Lack::Bytes(_), damaged) if is_tight => {
+            shared.report(StoreEvent::Backfilled(volume, Lack::Room, damaged));
+        }
+        event => shared.report(event),
     }
     Ok(())
 }

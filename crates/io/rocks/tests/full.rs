@@ -6,7 +6,9 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 
-use emberfs_types::{ExportId, InodeId, Kind, SpaceLevel, StoreEvent, StoreJob, Wanted};
+use emberfs_types::{
+    ExportId, InodeId, Kind, Lack, SpaceLevel, StoreEvent, StoreJob, Supply, Wanted,
+};
 use rig::support::{History, VOLUME};
 use rig::{MIB, Mounted, Store, eventually, files};
 
@@ -279,4 +281,44 @@ fn a_copy_with_no_room_for_both_states_catches_up_by_forfeiting_the_old() {
     source.digest(&history);
     behind.import_from(&mut source, Wanted { since, ..Wanted::default() });
     behind.check(&history);
+}
+
+/// Fetches old bytes until the thin copy wants no more, and says why.
+fn backfill(thin: &mut Store, source: &mut Store) -> Lack {
+    let mut supply = None;
+    loop {
+        thin.service.submit(StoreJob::Backfill(VOLUME, supply.take(), MIB));
+        let event = thin.wait(|event| matches!(event, StoreEvent::Backfilled(..)));
+        let StoreEvent::Backfilled(_, lack, _) = event else { unreachable!() };
+        let Lack::Bytes(request) = lack else { return lack };
+        source.service.submit(StoreJob::ReadPatch(VOLUME, ExportId(1), request));
+        let event = source.wait(|event| matches!(event, StoreEvent::PatchRead(..)));
+        let StoreEvent::PatchRead(_, _, patch) = event else { unreachable!() };
+        supply = patch.map(Supply::Patch);
+    }
+}
+
+#[test]
+fn a_thin_copy_fetches_no_old_bytes_that_would_leave_its_disk_low() {
+    let (disk, other) = (Mounted::tmpfs(48 * MIB), tempfile::tempdir().unwrap());
+    let (mut thin, mut source) = (Store::start(&disk.path()), Store::start(other.path()));
+    let mut history = History::default();
+    let files: Vec<_> = (0..60).map(|_| history.create(Kind::File)).collect();
+    for &file in &files {
+        history.append(file, 1_000_000);
+    }
+    source.digest(&history);
+    thin.import_from(&mut source, Wanted { horizon: history.end(), ..Wanted::default() });
+    thin.unstage();
+    assert_eq!(backfill(&mut thin, &mut source), Lack::Room);
+    assert!(!thin.service.space().low && thin.service.counters().waits_for_room == 0);
+
+    for &file in &files[..55] {
+        history.remove(file);
+    }
+    thin.digest(&history);
+    thin.checkpoint();
+    eventually(|| backfill(&mut thin, &mut source) == Lack::Nothing);
+    drop(thin);
+    Store::start(&disk.path()).check(&history);
 }

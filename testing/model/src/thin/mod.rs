@@ -43,6 +43,8 @@ pub enum Flaw {
     SeatBelowHorizon,
     /// A thin copy exports to a copy that has not reached its horizon.
     ExportBelowHorizon,
+    /// A thin copy takes its old bytes from a copy that has not reached its horizon.
+    BackfillBelowHorizon,
     /// A thin copy passes for a sound one when a former member asks whether it may erase its copy.
     ThinPassesForSound,
     /// A seat is lent although another member is thin.
@@ -178,7 +180,7 @@ impl Model for ThinCopies {
         actions.extend([Step::Write, Step::RaiseHorizon, Step::Seat, Step::FillIn, Step::Cancel]);
         for node in 0..NODES {
             actions.extend([Step::Elect(node), Step::Erase(node), Step::Commit(node)]);
-            actions.push(Step::CommitWithout(node));
+            actions.extend([Step::CommitWithout(node), Step::Backfill(node)]);
             for other in (0..NODES).filter(|&other| other != node) {
                 actions.extend([Step::Copy { to: node, from: other }, Step::Replace(node, other)]);
                 let horizons = 0..=state.disks[state.primary].end;

@@ -32,7 +32,9 @@ pub enum Step {
     Lend(usize, usize, Index),
     /// The new copy gets its seat.
     Seat,
-    /// The thin seat becomes a full one.
+    /// The copy in the thin seat gets its old bytes from this member, and goes on counting meanwhile.
+    Backfill(usize),
+    /// The thin seat becomes a full one. Its copy may have lost its old bytes again since it said that it had them.
     FillIn,
     /// The replacement is abandoned.
     Cancel,
@@ -89,6 +91,7 @@ impl ThinCopies {
                 self.begin(state, Replacement { outgoing, incoming, loan })?;
             }
             Step::Seat => self.seat(state)?,
+            Step::Backfill(from) => self.backfill(state, from)?,
             Step::FillIn => {
                 (self.is_serving(state) && state.replacement.is_none()).then_some(())?;
                 (state.loan, state.neighbours) = Default::default();
@@ -143,6 +146,17 @@ impl ThinCopies {
         disk.end = end;
         disk.is_lost &= from != state.primary;
         state.disks[to] = disk;
+        Some(())
+    }
+
+    fn backfill(self, state: &mut State, from: usize) -> Option<()> {
+        let thin = state.loan?.thin.iter().next()?;
+        let (disk, source) = (state.disks[thin], state.disks[from]);
+        let has_reached = source.end >= disk.horizon || self.has(Flaw::BackfillBelowHorizon);
+        let is_source = state.members.contains(from) && !state.is_thin(from) && has_reached;
+        (is_source && !self.is_too_thin(state, thin)).then_some(())?;
+        let bytes = disk.bytes | source.bytes & writes(0, disk.horizon);
+        state.disks[thin] = Disk { horizon: 0, bytes, ..disk };
         Some(())
     }
 

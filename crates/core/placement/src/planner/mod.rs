@@ -267,7 +267,7 @@ impl Planner {
     }
 
     /// The node that is to take the place of a replica, if there is one. `owner` is that replica, unless
-    /// it is thin. A thin one is itself the last choice, since it confirms nothing while it is filled in.
+    /// it is thin. A thin one is itself the last choice, since it gets no whole packs.
     fn substitute(
         &self,
         now: Instant,
@@ -278,7 +278,7 @@ impl Planner {
     ) -> Option<NodeId> {
         let others = copy.replicas.iter().map(|it| it.node).filter(|&node| node != leaving);
         let kept: Vec<_> = [self.node].into_iter().chain(others).collect();
-        let may_fill_in = leaving != owner && copy.replicas.iter().all(is_sound);
+        let may_fill_in = leaving != owner;
         let choose = |is_allowed: &dyn Fn(NodeId) -> bool| {
             let is_fit = |it| {
                 (it != leaving || may_fill_in)

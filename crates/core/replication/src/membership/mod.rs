@@ -2,6 +2,7 @@
 
 mod consult;
 pub(crate) mod decommission;
+pub(crate) mod fill_in;
 pub(crate) mod lineage;
 pub(crate) mod replace;
 pub(crate) mod thin;

@@ -8,6 +8,7 @@
 //!   back every write that it helps to confirm, and can bring any other copy up to date.
 //! - At most one member is thin, so every quorum has a full copy.
 //! - A thin copy never serves. It [stands](crate::election::thin) only as a last resort, to ship its records and hand over.
+//! - A thin copy keeps its seat, and the seat its owner, until it has been [filled in](super::fill_in).
 //! - A copy that lacks more than its seat allows takes no records until it has imported everything again.
 //! - No former member is erased while a member is thin (see [`super::decommission`]).
 //!
@@ -214,23 +215,5 @@ impl VolumeCopy {
         };
         let seat = ThinSeat { node: incoming, owner, horizon, neighbour };
         self.begin_replacement(cx, outgoing, incoming, false, Some(seat))
-    }
-
-    /// Makes the thin seat a full one, so that its copy imports everything. That copy confirms nothing
-    /// meanwhile, so this is for when no other node can take a full copy.
-    pub fn fill_in(&mut self, cx: &Cx<'_>) -> Result<(), Refusal> {
-        let Some(leading) = self.term.leading_mut() else { return Err(Refusal::NotPrimary) };
-        leading.end_consultation();
-        if let Some(node) = leading.busy_with() {
-            return Err(Refusal::Busy(node));
-        } else if let Some(&ThinSeat { node, .. }) = self.members.current().thin.first() {
-            if self.repairs.may_need(node) {
-                return Err(Refusal::Busy(node));
-            }
-            leading.peers.iter_mut().for_each(|peer| peer.probe_now(cx.now));
-            tracing::info!(volume = self.volume.0, %node, "membership: filling in a thin copy");
-            self.issue_membership(self.members.current().copies.clone(), None, Vec::new());
-        }
-        Ok(())
     }
 }

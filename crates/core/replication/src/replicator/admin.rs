@@ -140,11 +140,12 @@ impl<J: Journal> Replicator<J> {
         copy.ok_or(Refusal::NotPrimary)?.lend_seat(&mut self.cx, leaving, joining, neighbour)
     }
 
-    /// Has the volume's thin copy, if it has one, become a full one. It confirms no write meanwhile.
+    /// Has the volume's thin copy, if it has one, become a full one. The order must be repeated until that has happened.
+    /// Before version 6 the copy confirms no write meanwhile.
     pub fn fill_in(&mut self, now: Instant, volume: VolumeId) -> Result<(), Refusal> {
         self.cx.set_time(now);
         let copy = self.copies.mark_dirty(volume).filter(|copy| copy.serving().is_some());
-        copy.ok_or(Refusal::NotPrimary)?.fill_in(&self.cx)
+        copy.ok_or(Refusal::NotPrimary)?.fill_in(&mut self.cx)
     }
 
     /// Abandons [`Self::replace_copy`], unless `joining` counts toward a quorum already.

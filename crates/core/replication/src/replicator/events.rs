@@ -98,9 +98,14 @@ impl<J: Journal> Replicator<J> {
                     copy.repairs.handle_patch_flushed();
                 }
             }
+            StoreEvent::Backfilled(volume, lack, damaged) => {
+                if let Some(copy) = copies.mark_dirty(volume) {
+                    copy.handle_backfilled(cx, lack, &damaged);
+                }
+            }
             StoreEvent::PatchRead(volume, id, patch) => {
                 if let Some(copy) = copies.mark_dirty(volume) {
-                    copy.handle_patch_read(cx, id, patch);
+                    copy.handle_old_bytes_read(cx, id, patch);
                 }
             }
             StoreEvent::Damaged(damage) => {

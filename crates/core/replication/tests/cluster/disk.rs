@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use emberfs_types::{
     Block, CaughtUp, Chunk, Damage, DamageReport, ExportId, Index, InodeId, Journal, JournalCopy,
-    JournalEntry, JournalFull, JournalMark, JournalPosition, Patch, Position, Record, ResumePoint,
-    Staged, StoreEvent, StoreJob, StoredCopy, VolumeId, Wanted,
+    JournalEntry, JournalFull, JournalMark, JournalPosition, Lack, Patch, Position, Record,
+    ResumePoint, Staged, StoreEvent, StoreJob, StoredCopy, Supply, VolumeId, Wanted,
 };
 
 const OVERHEAD: usize = 64;
@@ -162,6 +162,8 @@ pub struct Contents {
     suspects: BTreeSet<InodeId>,
     staged_batches: VecDeque<StagedRows>,
     staged_horizon: Index,
+    /// The files below the horizon that it has after all.
+    pub backfilled: BTreeSet<InodeId>,
     is_refusing: bool,
     /// The latest import brought the changes after this record.
     pub imported_since: Index,
@@ -210,6 +212,37 @@ impl Contents {
         DamageReport { blocks, has_lost_rows: false, files, request }
     }
 
+    fn backfill(&mut self, supply: Option<Supply>, count: usize) -> (Lack, Vec<Block>) {
+        let StoredCopy { digested, horizon, incomplete, staged, .. } = self.stored;
+        assert_eq!((incomplete, staged), (None, None), "backfilling amid an import");
+        let files = |bytes: &[u8]| postcard::from_bytes::<Vec<InodeId>>(bytes).unwrap();
+        match supply {
+            Some(Supply::Patch(Patch { snapshot, body })) => {
+                assert!(
+                    (horizon..=digested.index).contains(&snapshot.index),
+                    "a patch of another state"
+                );
+                self.backfilled.extend(files(&body));
+            }
+            Some(Supply::Nowhere(request)) => {
+                for set in [&mut self.backfilled, &mut self.damaged, &mut self.suspects] {
+                    set.extend(files(&request));
+                }
+                self.stored.has_suspect_blocks = true;
+                return (Lack::Unknown, files(&request).into_iter().map(block).collect());
+            }
+            None => {}
+        }
+        let absent = (1..=horizon.0).map(InodeId).filter(|it| !self.backfilled.contains(it));
+        let wanted: Vec<_> = absent.take(count).collect();
+        if wanted.is_empty() {
+            self.stored.horizon = Index(0);
+            self.backfilled.clear();
+            return (Lack::Nothing, Vec::new());
+        }
+        (Lack::Bytes(postcard::to_stdvec(&wanted).unwrap().into()), Vec::new())
+    }
+
     fn read_patch(&self, request: &[u8]) -> Patch {
         assert!(self.stored.is_readable(), "reading a patch from an unreadable copy");
         let mut files: Vec<InodeId> = postcard::from_bytes(request).unwrap();
@@ -254,6 +287,7 @@ impl Contents {
 }
 
 #[derive(Clone, Default)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent")]
 pub struct FakeStore {
     /// Whether any damage in a chunk would replace data that may be current.
     pub has_last_version: bool,
@@ -265,6 +299,8 @@ pub struct FakeStore {
     /// The bare copies, each with the last record whose contents it cannot reach.
     pub bare: BTreeMap<VolumeId, Index>,
     pub are_patch_flushes_hung: bool,
+    /// Whether a thin copy asks for one old file at a time, as if files were large.
+    pub backfills_singly: bool,
     /// Each with how far its chunks have come, once it has made one.
     exports: BTreeMap<ExportId, (VolumeId, Contents, Wanted, Option<usize>)>,
 }
@@ -317,6 +353,14 @@ impl FakeStore {
             StoreJob::Repair(volume, suspects, patch) => {
                 let report = self.now.entry(volume).or_default().repair(&suspects, patch);
                 vec![StoreEvent::Inspected(volume, report.into())]
+            }
+            StoreJob::Backfill(volume, supply, _) => {
+                let count = if self.backfills_singly { 1 } else { RECORDS_PER_CHUNK };
+                let (lack, damaged) = self.now.entry(volume).or_default().backfill(supply, count);
+                if lack == Lack::Nothing {
+                    self.durable = self.now.clone();
+                }
+                vec![StoreEvent::Backfilled(volume, lack, damaged)]
             }
             StoreJob::FlushPatches(_) if self.are_patch_flushes_hung => Vec::new(),
             StoreJob::FlushPatches(volume) => {
@@ -426,6 +470,7 @@ impl FakeStore {
             since: chunk.snapshot.index,
         });
         copy.staged_batches.push_back(staged_rows);
+        copy.backfilled.retain(|_| header.horizon.is_none());
         copy.staged_horizon =
             copy.staged_horizon.max(header.horizon.unwrap_or(copy.stored.horizon));
         for damage in &chunk.damaged {

@@ -7,8 +7,12 @@ use super::{V, expect_identical_copies, expect_primary, longest_stall, status};
 use crate::world::{A, B, C, D, Disk, E, FOUNDERS, Setup, World, ms};
 
 fn running() -> World {
+    running_at(Version::NEWEST)
+}
+
+fn running_at(version: Version) -> World {
     let mut world = World::unstarted(1, Setup::default());
-    world.version = Version::NEWEST;
+    world.version = version;
     world.each(World::start);
     world.run(ms(4000));
     world
@@ -37,14 +41,18 @@ pub fn lend(world: &mut World, leaving: NodeId, joining: NodeId) {
 }
 
 #[track_caller]
-fn replace(world: &mut World, leaving: NodeId, joining: NodeId) {
+pub fn replace(world: &mut World, leaving: NodeId, joining: NodeId) {
     let primary = world.primary(V).unwrap();
     world.act(primary, |core, now| core.replace_copy(now, V, leaving, joining)).unwrap().unwrap();
     await_seat(world, leaving, joining);
 }
 
 pub fn with_thin_copy() -> World {
-    let mut world = running();
+    with_thin_copy_at(Version::NEWEST)
+}
+
+pub fn with_thin_copy_at(version: Version) -> World {
+    let mut world = running_at(version);
     world.crash(B);
     world.run(ms(1000));
     lend(&mut world, B, D);
@@ -52,7 +60,7 @@ pub fn with_thin_copy() -> World {
     world
 }
 
-fn is_erased(world: &mut World, node: NodeId) -> bool {
+pub fn is_erased(world: &mut World, node: NodeId) -> bool {
     world.node(node).disk.store.now[&V].prints.is_empty()
 }
 
@@ -342,7 +350,8 @@ fn a_full_seat_that_gets_a_thin_disk_counts_only_once_it_has_imported_everything
 
 #[test]
 fn no_seat_is_lent_while_another_copy_is_filling_in() {
-    let mut world = with_thin_copy();
+    // Only this version gives a full seat to a copy that is still thin.
+    let mut world = with_thin_copy_at(Version::V5);
     world.write_interval = None;
     world.run(ms(500));
     let is_in_sync =
