@@ -32,6 +32,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Renewing credentials](renewing-credentials.md)
 - [Callers never yield](never-yielding.md)
 - [Polling on a machine whose cores are all busy](polling-when-busy.md)
+- [The pace: when to poll, and when to work to a beat](pace.md)
 - [Polite polling, and the worst second](polite-polling.md)
 - [What the fixes cost, and what the first speed work gained](scorecards.md)
 - [What the fixes since release 0.4.0 cost](cost-of-correctness.md)

@@ -500,7 +500,7 @@ impl Config {
         format!("{parent}/emberfs-{hash:016x}").into()
     }
 
-    /// The most threads that run the shards. By default a burst may take a third of the cores, and
+    /// The most threads that run the shards. By default a burst may take half of the cores, and
     /// the rest are left for the mail processes and for digestion.
     pub fn engine_threads(&self) -> usize {
         let cores = || std::thread::available_parallelism().map_or(1, usize::from);
@@ -618,9 +618,9 @@ impl Config {
     }
 }
 
-/// A third, to the nearest. Rounded down, it left eight cores two threads, which a server's load can fill.
+/// Half. With a third, a server's load filled them while other cores were idle (`journal/pace.md`).
 fn default_engine_threads(cores: usize) -> usize {
-    ((cores + 1) / 3).clamp(1, ShardId::COUNT)
+    (cores / 2).clamp(1, ShardId::COUNT)
 }
 
 #[cfg(test)]
@@ -628,8 +628,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn eight_cores_allow_a_third_engine_thread() {
-        assert_eq!([1, 4, 6, 8, 16, 64].map(default_engine_threads), [1, 1, 2, 3, 5, 9]);
+    fn half_of_the_cores_may_run_engine_threads() {
+        assert_eq!([1, 4, 6, 8, 16, 64].map(default_engine_threads), [1, 2, 3, 4, 8, 9]);
     }
 
     const MINIMAL: &str = r#"

@@ -22,6 +22,11 @@ pub struct Message {
 }
 
 impl Message {
+    /// Whether this message asks for a confirmation, for which a call waits.
+    pub const fn asks_to_confirm(&self) -> bool {
+        matches!(self.body, Body::Confirm(..))
+    }
+
     /// Whether this message belongs with the heartbeats, which must not queue behind records.
     pub fn is_heartbeat(&self) -> bool {
         matches!(

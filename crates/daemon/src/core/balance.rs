@@ -7,9 +7,9 @@
 //! - A busy thread sheds a shard, to the first thread that has room for it or else to the least busy.
 //! - The first thread also reads the mount and runs the quiet shards, so it sheds even its only busy
 //!   one. It always keeps the first shard.
-//! - While cores are spare, two threads share the load evenly long before one is busy, because calls
-//!   already queue at half of its capacity. More join only while two could not keep up, since each polls
-//!   and so costs a core (`journal/two-polling-threads.md`).
+//! - Two threads share the load evenly long before one is busy, because calls
+//!   already queue at half of its capacity. If they poll, each costs a core, so more join only while two
+//!   could not keep up (`journal/two-polling-threads.md`). Otherwise they join early enough to leave room for a burst.
 //! - A thread that has been quiet for a while gives its shards to an earlier one, and then sleeps.
 
 use std::sync::Arc;
@@ -30,17 +30,18 @@ const QUIET: u32 = 70;
 const QUIET_PERIODS: u32 = 10;
 /// A move between busy threads must leave the receiver this much less busy than the giver was.
 const MARGIN: u32 = 15;
-/// While cores are spare, a thread that has more than this average load shares it. The first two are
+/// A thread that has more than this average load shares it. The first two are
 /// then merged only below the second figure.
 const EASY: u32 = 40;
 const EASY_MERGED: u32 = 33;
 /// The most threads that are used to keep below [`EASY`].
 const EASY_THREADS: usize = 2;
-/// Another thread joins once they would each have more than this average load. It leaves once the
-/// others would have less than the second figure without it.
-const FULL: u32 = 78;
-const FULL_MERGED: u32 = 70;
-/// Any threads beyond these join only in a burst, since the averages also count time that others have taken.
+/// Another thread joins once they would each have more than this average load, if they poll, and if they do not.
+const FULL_POLLING: u32 = 78;
+const FULL: u32 = 50;
+/// It leaves once the others would have this much less than that without it.
+const FULL_MARGIN: u32 = 8;
+/// Any polling threads beyond these join only in a burst, since the averages also count time that others have taken.
 const FULL_THREADS: usize = 4;
 /// An average follows the load with a lag of about this many periods.
 const AVERAGE_PERIODS: u32 = 16;
@@ -107,7 +108,10 @@ impl Balancer {
     }
 
     /// Ends a period in which the thread's shards had these loads, and its other work had `other`.
-    pub fn decide(&mut self, loads: &[Load], other: u32, has_spare_core: bool) -> Option<Move> {
+    pub fn decide(&mut self, loads: &[Load], other: u32, polls: bool) -> Option<Move> {
+        let (full, most) = if polls { (FULL_POLLING, FULL_THREADS) } else { (FULL, usize::MAX) };
+        let (wanted, kept) =
+            (self.threads_needed(full).min(most), self.threads_needed(full - FULL_MARGIN));
         let (shards, averages): (Vec<_>, Vec<_>) =
             loads.iter().map(|it| (it.last, it.average())).unzip();
         let (load, average) = (shards.iter().sum::<u32>() + other, averages.iter().sum());
@@ -115,12 +119,12 @@ impl Balancer {
         self.busy_periods = if is_busy { self.busy_periods + 1 } else { 0 };
         let decision = if self.busy_periods >= BUSY_PERIODS {
             self.shed(&shards, load)
-        } else if has_spare_core && self.me >= self.threads_needed(FULL_MERGED) {
-            self.leave(&averages)
-        } else if has_spare_core && average > EASY {
-            self.spread(&averages, average)
+        } else if self.me >= kept {
+            self.leave(&averages, kept)
+        } else if average > EASY {
+            self.spread(&averages, average, wanted)
         } else {
-            self.merge(&shards, load, has_spare_core.then_some(average))
+            self.merge(&shards, load, average)
         };
         let moved = decision.as_ref().map_or_else(Load::default, |it| loads[it.shard]);
         self.loads[self.me].last.store(load - moved.last, Relaxed);
@@ -158,14 +162,14 @@ impl Balancer {
         others.min_by_key(|&it| self.average_of(it))
     }
 
-    /// Gives the least busy thread the shard that leaves the two most nearly even.
-    fn spread(&mut self, averages: &[u32], average: u32) -> Option<Move> {
+    /// Gives the least busy of the first `threads` the shard that leaves the two most nearly even.
+    fn spread(&mut self, averages: &[u32], average: u32, threads: usize) -> Option<Move> {
         self.quiet_periods = 0;
         // Calls that queue for one shard would queue on any thread.
         if average - averages.iter().max()? < MARGIN {
             return None;
         }
-        let to = self.least_busy(self.threads_needed(FULL).min(FULL_THREADS))?;
+        let to = self.least_busy(threads)?;
         let gap = average.saturating_sub(self.average_of(to));
         let room = 1..=gap.saturating_sub(MARGIN);
         let fitting = (0..averages.len()).filter(|&at| room.contains(&averages[at]));
@@ -173,10 +177,10 @@ impl Balancer {
     }
 
     /// Gives a shard to a thread that is needed, once this one has not been for a while.
-    fn leave(&mut self, averages: &[u32]) -> Option<Move> {
+    fn leave(&mut self, averages: &[u32], threads: usize) -> Option<Move> {
         let has_room =
             |&to: &usize| averages.first().is_some_and(|it| self.average_of(to) + it <= BUSY);
-        let to = self.least_busy(self.threads_needed(FULL_MERGED)).filter(has_room);
+        let to = self.least_busy(threads).filter(has_room);
         self.once_quiet(to.filter(|_| self.busy_periods == 0))
     }
 
@@ -204,9 +208,8 @@ impl Balancer {
         })
     }
 
-    /// `average` is the thread's, if cores are spare.
-    fn merge(&mut self, shards: &[u32], load: u32, average: Option<u32>) -> Option<Move> {
-        let stays_easy = |to| average.is_none_or(|it| self.average_of(to) + it < EASY_MERGED);
+    fn merge(&mut self, shards: &[u32], load: u32, average: u32) -> Option<Move> {
+        let stays_easy = |to| self.average_of(to) + average < EASY_MERGED;
         let to = (0..self.me).find(|&to| self.load_of(to) + load < QUIET && stays_easy(to));
         self.once_quiet(to.filter(|_| !shards.is_empty() && self.busy_periods == 0))
     }
@@ -230,10 +233,10 @@ mod tests {
         /// Runs for a second, with shards that want these loads. Returns how many moves were made in
         /// its second half.
         fn run(&mut self, demands: [u32; 9]) -> usize {
-            self.run_with(demands, false)
+            self.run_with(demands, true)
         }
 
-        fn run_with(&mut self, demands: [u32; 9], has_spare_core: bool) -> usize {
+        fn run_with(&mut self, demands: [u32; 9], polls: bool) -> usize {
             let mut late_moves = 0;
             for (period, thread) in (0..100).flat_map(|it| (0..9).map(move |thread| (it, thread))) {
                 let Some((balancer, shards)) = self.0.get_mut(thread) else { continue };
@@ -243,7 +246,7 @@ mod tests {
                     self.1[shard].note(lasted * (100 - self.2) / 100, lasted);
                 }
                 let loads: Vec<_> = shards.iter().map(|&it| self.1[it]).collect();
-                if let Some(Move { shard, to }) = balancer.decide(&loads, 0, has_spare_core) {
+                if let Some(Move { shard, to }) = balancer.decide(&loads, 0, polls) {
                     let shard = shards.remove(shard);
                     self.0[to].1.push(shard);
                     late_moves += usize::from(period >= 50);
@@ -257,7 +260,7 @@ mod tests {
         }
     }
 
-    const NORMAL: [u32; 9] = [0, 7, 7, 7, 7, 7, 7, 7, 7];
+    const NORMAL: [u32; 9] = [0, 3, 3, 3, 3, 3, 3, 3, 3];
     const BURST: [u32; 9] = [0, 90, 90, 90, 90, 90, 90, 90, 90];
 
     #[test]
@@ -265,6 +268,7 @@ mod tests {
         let mut node = Node::new(9);
         assert_eq!((node.run(NORMAL), node.counts()[0]), (0, 9));
         assert_eq!((node.run(BURST), node.counts()), (0, vec![1; 9]));
+        node.run(NORMAL);
         assert_eq!((node.run(NORMAL), node.counts()[0]), (0, 9));
     }
 
@@ -315,15 +319,19 @@ mod tests {
     fn one_hot_shard_gets_a_thread_to_itself() {
         let (mut node, mut demands) = (Node::new(4), NORMAL);
         demands[5] = 100;
-        assert_eq!((node.run(demands), node.counts()), (0, vec![8, 1, 0, 0]));
-        assert_eq!(node.0[1].1, [5]);
+        assert_eq!((node.run(demands), node.counts()), (0, vec![8, 0, 0, 1]));
+        assert_eq!(node.0[3].1, [5]);
     }
 
     #[test]
-    fn a_moderate_load_takes_no_more_threads_than_it_needs() {
-        let mut node = Node::new(9);
-        assert_eq!(node.run([0, 15, 15, 15, 15, 15, 15, 15, 15]), 0);
-        assert_eq!(node.counts()[..3], [6, 3, 0]);
+    fn threads_that_do_not_poll_join_early_and_leave_again() {
+        let mut node = Node::new(4);
+        for (each, threads) in [(3, 1), (10, 2), (16, 3), (24, 4), (8, 2), (3, 1)] {
+            let demands = [0, each, each, each, each, each, each, each, each];
+            node.run_with(demands, false);
+            assert_eq!(node.run_with(demands, false), 0, "{each}% each: shards still move");
+            assert_eq!(node.counts().iter().filter(|&&it| it > 0).count(), threads, "{each}% each");
+        }
     }
 
     #[test]

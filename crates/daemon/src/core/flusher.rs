@@ -9,25 +9,19 @@
 //!
 //! The engine thread still makes no call to the disk, so a hung disk cannot block it (R19).
 
-use std::time::Duration;
-
 use emberfs_journal::FileJournal;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
-
-use super::polling::SchedStat;
 
 /// The first engine thread's view of the flusher.
 pub struct Flusher {
     journal: FileJournal,
-    schedstat: SchedStat,
     /// The one processor that the flusher is confined to, if it is.
     processor: Option<usize>,
 }
 
 impl Flusher {
-    pub fn new(journal: FileJournal) -> Self {
-        let schedstat = SchedStat::open(&format!("self/task/{}", journal.flusher_id()));
-        Self { journal, schedstat, processor: None }
+    pub const fn new(journal: FileJournal) -> Self {
+        Self { journal, processor: None }
     }
 
     /// Confines the flusher to the calling thread's processor, or gives it all that the caller may
@@ -58,11 +52,6 @@ impl Flusher {
     /// Whether the flusher, or the kernel on its behalf, may be waiting for the calling thread's processor.
     pub fn needs_processor(&self) -> bool {
         self.processor.is_some() && self.journal.is_flushing()
-    }
-
-    /// How long the flusher has run, in all.
-    pub fn time_running(&self) -> Duration {
-        self.schedstat.time_running()
     }
 }
 

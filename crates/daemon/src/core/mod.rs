@@ -20,6 +20,7 @@ mod flusher;
 mod mailbox;
 mod map_contact;
 mod mount;
+mod pace;
 mod polling;
 mod readiness;
 mod shard;
@@ -92,6 +93,7 @@ struct Common {
     notifier: emberfs_fuse::Notifier,
     store: emberfs_rocks::Service,
     completions: Completions,
+    pace: pace::SharedPace,
     version: ClusterVersion,
     library: Arc<emberfs_shm_server::NodeWide>,
     node_state: NodeState,
@@ -161,6 +163,7 @@ impl Core {
             notifier,
             store,
             completions,
+            pace: pace::SharedPace::default(),
             version: parts.version,
             library: library.into(),
             node_state,

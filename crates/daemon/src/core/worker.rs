@@ -4,6 +4,9 @@
 //! Calls that change nothing wait until a pass over the thread's shards finds no other work. The thread
 //! then begins the oldest, and looks again. So a commit waits behind at most one, unless they are overdue.
 //!
+//! Under a [beat](super::pace), a thread that has had work rests until the next, and nothing wakes it. To callers
+//! and other threads it counts as awake meanwhile, as if it polled. A pass that finds nothing ends that.
+//!
 //! A shard runs on one thread at a time, so nothing inside it needs a lock. It changes its home
 //! thread when the [`Balancer`] says so, and may get single turns from others ([`ShardPool`]).
 
@@ -28,6 +31,9 @@ use crate::Error;
 /// The kernel's timeouts stand still while the machine is suspended, and our deadlines do not. The
 /// [watchdog](crate::watchdog) also relies on this limit.
 const SLEEP_MAX: Duration = Duration::from_secs(1);
+
+/// A thread that has missed so many beats is held up, and not just resting or in a long pass.
+const BEATS_MISSED: u32 = 3;
 
 /// The thread's own tokens in its set.
 mod token {
@@ -120,7 +126,7 @@ impl Worker {
         if let Some(journal) = poller.journal() {
             self.set.add(journal.completion_fd(), token::JOURNAL)?;
         }
-        let mut ready = Ready::default();
+        let (mut ready, mut next_beat) = (Ready::default(), None);
         loop {
             for order in self.inbox.take() {
                 match order {
@@ -139,8 +145,9 @@ impl Worker {
                     }
                 }
             }
-            self.wait(&mut ready, poller)?;
-            let (mut clock, mut was_busy) = (now(), false);
+            self.wait(&mut ready, next_beat, poller)?;
+            let began = now();
+            let (mut clock, mut was_busy) = (began, false);
             if let Some(dispatcher) =
                 self.dispatcher.as_mut().filter(|_| ready.has(token::DISPATCHER))
             {
@@ -148,9 +155,13 @@ impl Worker {
                 self.dispatching += lap(&mut clock);
                 was_busy = true;
             }
-            was_busy |= self.run_shards(&mut clock, &ready, poller)?;
+            let is_awake = poller.is_polling() || next_beat.is_some();
+            was_busy |= self.run_shards(&mut clock, &ready, is_awake, poller)?;
+            next_beat = poller.beat().filter(|_| was_busy).map(|beat| began + beat);
             if !was_busy && poller.is_polling() {
-                was_busy = self.cover(&mut clock, &mut ready, poller)?;
+                was_busy = self.cover(&mut clock, None, &mut ready, poller)?;
+            } else if next_beat.is_some() {
+                self.cover(&mut clock, next_beat, &mut ready, poller)?;
             }
             // The next batch starts only now, so that the answers for the last one have gone first.
             if let Some(journal) = poller.journal() {
@@ -163,7 +174,7 @@ impl Worker {
                 }
             }
             if clock - self.period_began >= balance::PERIOD {
-                self.end_period(clock, poller.has_spare_core(clock));
+                self.end_period(clock, self.common.pace.get().polls());
             }
         }
     }
@@ -173,11 +184,12 @@ impl Worker {
         &mut self,
         clock: &mut Instant,
         ready: &Ready,
+        is_awake: bool,
         poller: &mut Poller,
     ) -> Result<bool, Error> {
         // A thread that will sleep again leaves those asleep that nothing has woken. What the
         // dispatcher has just posted is not in `ready` yet.
-        let wakes_all = poller.is_polling() || ready.has(token::DISPATCHER);
+        let wakes_all = is_awake || ready.has(token::DISPATCHER);
         let mut was_busy = false;
         for at in 0..self.shards.len() {
             let Resident { id, sleeps_until, .. } = self.shards[at];
@@ -219,15 +231,22 @@ impl Worker {
         Ok(has_run)
     }
 
-    /// Gives one turn to a shard whose home is held up, if any wants one.
+    /// Gives turns to the shards whose homes are held up, until the thread's `next_beat`. A thread that polls has
+    /// none, and gives only one turn. Returns whether it should look at its own shards again at once.
     fn cover(
         &self,
         clock: &mut Instant,
+        next_beat: Option<Instant>,
         ready: &mut Ready,
         poller: &mut Poller,
     ) -> Result<bool, Error> {
         let mut asked = None;
-        for id in self.pool.neglected(self.balancer.thread(), *clock) {
+        let patience = BEATS_MISSED * poller.beat().unwrap_or_default();
+        let since = Instant(clock.0.saturating_sub(patience.as_nanos() as u64));
+        for id in self.pool.neglected(self.balancer.thread(), since) {
+            if next_beat.is_some_and(|it| it <= *clock) {
+                return Ok(true);
+            }
             let run = |shard: &mut Shard, at| {
                 let Some(home) = shard.coverable() else { return Ok(false) };
                 if asked.as_ref() != Some(home) {
@@ -235,18 +254,29 @@ impl Worker {
                 }
                 shard.run(ready, at, poller)
             };
-            if self.give_turn(id, clock, run)? {
+            if self.give_turn(id, clock, run)? && next_beat.is_none() {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    /// Finds which descriptors are ready. Unless the thread polls, it sleeps until there is work.
-    fn wait(&mut self, ready: &mut Ready, poller: &mut Poller) -> Result<(), Error> {
+    /// Finds which descriptors are ready. Unless the thread polls, it first sleeps until its `beat`, or
+    /// without one until there is work.
+    fn wait(
+        &mut self,
+        ready: &mut Ready,
+        beat: Option<Instant>,
+        poller: &mut Poller,
+    ) -> Result<(), Error> {
+        if let Some(beat) = beat {
+            std::thread::sleep(beat - now());
+        }
         let now = now();
         let is_wanted = !self.shards.is_empty() || self.dispatcher.is_some();
-        let may_sleep = !(is_wanted && poller.polls(now, self.balancer.is_busy()))
+        let may_sleep = !(is_wanted
+            && poller.polls(now, self.common.pace.get(), self.balancer.is_busy()))
+            && beat.is_none()
             && self.own_deferred().is_none()
             && self.inbox.may_sleep();
         // A thread other than the first must wake in time to give idle shards back.
@@ -272,7 +302,7 @@ impl Worker {
         Ok(())
     }
 
-    fn end_period(&mut self, now: Instant, has_spare_core: bool) {
+    fn end_period(&mut self, now: Instant, polls: bool) {
         let period = now - std::mem::replace(&mut self.period_began, now);
         // Time in which the thread was preempted does not make a burst, which could take every core.
         let cpu_before = std::mem::replace(&mut self.cpu_time, thread_cpu_time());
@@ -291,7 +321,7 @@ impl Worker {
             shard.load.note(load(spent), percent(spent).min(100));
             loads.push(shard.load);
         }
-        if let Some(Move { shard, to }) = self.balancer.decide(&loads, fixed, has_spare_core) {
+        if let Some(Move { shard, to }) = self.balancer.decide(&loads, fixed, polls) {
             let shard = self.shards.remove(shard);
             tracing::debug!(shard = %shard.id, to, ?loads, "moving a shard to another thread");
             self.common.mailboxes.worker(to).post(Order::Adopt(shard));

@@ -24,7 +24,7 @@ pub use clock::now;
 pub use fail_stop::FailStop;
 pub use giving_way::{give_way, give_way_even_if_busy, set_callers_yield};
 pub use handles::Handles;
-pub use idle_processors::{IdleProcessors, are_some_processors_idle};
+pub use idle_processors::{IdleProcessors, Idleness};
 pub use origin::Origin;
 pub use pauses::PauseCount;
 pub use proc_status::ProcStatus;

@@ -65,6 +65,8 @@ struct Shared {
     /// The error number of the flush that failed, or zero.
     failure: AtomicI32,
     is_closed: AtomicBool,
+    /// The least time between the starts of two batches, in nanoseconds.
+    beat: AtomicU64,
     /// Whether the flusher may leave a write's result to [`FileJournal::collect`].
     has_collector: AtomicBool,
     /// The kernel's queue for such writes, if it gives us one. A queue makes its process slower to
@@ -125,6 +127,7 @@ impl FileJournal {
             room: log.room().into(),
             failure: AtomicI32::new(0),
             is_closed: AtomicBool::new(false),
+            beat: AtomicU64::new(0),
             has_collector: AtomicBool::new(false),
             aio: OnceLock::new(),
             completions: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
@@ -163,6 +166,11 @@ impl FileJournal {
         let mut state = self.shared.lock();
         state.proof = Some(RestartProof::resume(Mapping::volatile(file)?, &state.log, recovery));
         Ok(())
+    }
+
+    /// The mark of this handle's last entry.
+    pub const fn appended(&self) -> JournalMark {
+        self.appended
     }
 
     /// Names this journal and this opening of it.
@@ -219,6 +227,15 @@ impl FileJournal {
     /// allowed that must from then on call [`Self::collect`] when [`Self::completion_fd`] is readable.
     pub fn set_collecting(&self, is_collecting: bool) {
         self.shared.has_collector.store(is_collecting, Relaxed);
+    }
+
+    /// Has the flusher begin a batch at most this often. Under load nothing then has to wake it, and a fast
+    /// disk gets fewer and larger batches.
+    pub fn set_beat(&self, beat: Option<Duration>) {
+        let nanos = beat.unwrap_or_default().as_nanos() as u64;
+        if self.shared.beat.load(Relaxed) != nanos {
+            self.shared.beat.store(nanos, Relaxed);
+        }
     }
 
     /// A descriptor that is readable while there is a result to collect.
@@ -402,6 +419,7 @@ impl Shared {
                 marker_due = (!is_idle).then(|| Instant::now() + MARKER_AFTER);
             }
             while let Some((flush, delay, may_submit)) = self.next_batch() {
+                let next_beat = Instant::now() + Duration::from_nanos(self.beat.load(Relaxed));
                 thread::sleep(delay);
                 if !(may_submit && !is_closed && self.submit(&flush)) {
                     if let Err(error) = disk(&flush) {
@@ -409,6 +427,7 @@ impl Shared {
                     }
                     self.confirm(&mut self.lock(), &flush);
                     self.wake_shards(|waker| waker.is_armed.swap(false, SeqCst));
+                    thread::sleep(next_beat.duration_since(Instant::now()));
                 }
                 marker_due = Some(Instant::now() + MARKER_AFTER);
             }

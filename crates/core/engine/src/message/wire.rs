@@ -58,8 +58,16 @@ impl Message {
         matches!(&self.0, Kind::Replication(message) if message.is_heartbeat())
     }
 
-    /// Whether the message only keeps a session alive, which goes on while no call is made.
-    pub const fn is_renewal(&self) -> bool {
+    /// Whether the message is part of a call, apart from its records. Most others go on while no call is made.
+    pub const fn is_part_of_call(&self) -> bool {
+        match &self.0 {
+            Kind::Replication(message) => message.asks_to_confirm(),
+            _ => !self.is_renewal(),
+        }
+    }
+
+    /// Whether the message only keeps a session alive.
+    const fn is_renewal(&self) -> bool {
         let Kind::Session(SessionMessage { body, .. }) = &self.0 else { return false };
         match body {
             Body::Request(Request::In(_, request)) => matches!(request, InSession::Renew { .. }),

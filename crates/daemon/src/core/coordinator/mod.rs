@@ -167,8 +167,7 @@ impl Coordinator {
 
     /// Serves until the node has finished stopping, and then tells the engine threads to end.
     pub(super) fn run(mut self) {
-        let mut processors = emberfs_host::IdleProcessors::default();
-        let mut bulk_processors = emberfs_host::BulkProcessors::default();
+        let mut pacer = super::pace::Pacer::new(self.about.config.polling);
         let mut tick_at = now();
         loop {
             self.wait(if self.stopping.is_some() {
@@ -205,10 +204,7 @@ impl Coordinator {
             } else if now >= tick_at {
                 tick_at = now + TICK;
                 self.common.record_wait(None);
-                let are_spare = processors.were_spare();
-                self.common.library.set_spare_processors(are_spare);
-                emberfs_host::set_callers_yield(are_spare);
-                self.common.library.set_bulk_processors(bulk_processors.first_to_avoid());
+                pacer.tick(&self.common, now);
                 self.continue_probes(now);
                 self.common.map_contact.tick(&self.map);
                 self.ask_for_version();

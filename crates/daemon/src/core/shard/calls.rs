@@ -192,7 +192,10 @@ impl Shard {
                     session.page_cache().raise_size(id, file, size, self.is_polling);
                     mount::report_invalidations(&mut session, &self.common.mailboxes);
                 }
-                Output::SyncTimes(times) => self.common.node_state.totals().note_fsyncs(&times),
+                Output::SyncTimes(times) => {
+                    self.common.pace.note_commits(&times);
+                    self.common.node_state.totals().note_fsyncs(&times);
+                }
                 Output::Wake(wakeup) => self.replies.extend([Reply::Library(wakeup)].into_iter()),
             }
         }

@@ -7,7 +7,7 @@
 //!
 //! The shard polls the process logs. The records that were in them when the clock was read go to
 //! the engine first, so every other input sees the writes that returned before it was sent (R2,
-//! R9). Only the calls that change nothing are deferred, each to a turn of its own.
+//! R9). Only the calls that change nothing are deferred, each to a turn of its own unless there is a beat.
 //!
 //! Each source of input is limited per turn, so a flood from one source cannot starve the others.
 
@@ -154,21 +154,17 @@ impl Shard {
         tls: Option<Tls>,
         home: &PollSet,
     ) -> Result<Self, Error> {
-        let spin = polling::waiters_poll_for(config.polling);
         let runtime_dir = config.runtime_dir();
         let mut library = Server::start(
             id,
             &runtime_dir,
             &config.mount,
-            spin,
+            polling::WAITERS_POLL_FOR,
             config.fail_stop(),
             common.library.clone(),
         )?;
         engine.allow_caching(library.generations());
-        if !spin.is_zero() {
-            library
-                .allow_busy_polling(polling::busy_poll_limit(engine.journal_mut().is_volatile()));
-        }
+        library.allow_busy_polling(polling::busy_poll_limit(engine.journal_mut().is_volatile()));
 
         let cluster = config.qualified_name();
         let Config { node, listen, peers, .. } = config.clone();
@@ -330,13 +326,19 @@ impl Shard {
         self.engine.set_version(self.common.version.get());
         self.activity.set_time(self.now);
         self.is_polling = poller.is_polling();
+        self.engine.journal_mut().set_beat(poller.beat());
         let tree = Tree {
             path_of: &|volume| Some(self.engine.placement(volume)?.path),
             may_hold_lock: &|file, owner| self.engine.may_hold_lock(file, owner),
             has_fenced_handle: &|it, file| self.engine.fenced_handle(it, file).is_some(),
         };
         self.has_traffic |= self.library.gather(self.now, &mut self.handles, tree);
-        if is_free && self.library.has_only_deferred() {
+        if poller.beat().is_some() {
+            // This turn's commits are ahead of them, and later ones must wait for the next beat in any case.
+            while self.library.deferred_until() != Instant::NEVER {
+                self.library.begin_deferred(&mut self.handles, tree);
+            }
+        } else if is_free && self.library.has_only_deferred() {
             self.library.begin_deferred(&mut self.handles, tree);
         }
         // The rest of the turn must take no call from a process log or the mount, since it could follow a pause.
@@ -367,11 +369,12 @@ impl Shard {
         self.report_flush()?;
         self.admit_library_calls();
 
+        let appended = self.engine.journal_mut().appended();
         let mut messages = std::mem::take(&mut self.messages);
         for (from, wire) in messages.drain(..) {
             match wire {
                 Wire::Engine(message) => {
-                    has_traffic |= !message.is_renewal();
+                    has_traffic |= message.is_part_of_call();
                     self.engine.handle_message(from, message);
                 }
                 Wire::Heartbeat(number, message) => {
@@ -384,6 +387,7 @@ impl Shard {
             }
         }
         self.messages = messages;
+        has_traffic |= self.engine.journal_mut().appended() != appended;
         let mut inputs = std::mem::take(&mut self.inputs);
         for input in inputs.drain(..) {
             has_traffic |= matches!(input, Input::MountCall(..) | Input::Forwarded(..));
@@ -396,7 +400,7 @@ impl Shard {
             let fill = self.engine.journal_mut().fill();
             self.common.store.set_urgent(fill >= FILL_URGENT);
             if fill >= FILL_BACKLOG {
-                poller.note_backlog(self.now);
+                self.common.pace.note_backlog();
             }
         }
         if self.engine.share_deadline() <= self.now {
