@@ -5,6 +5,8 @@
 //! the new names and attributes, and the reply to an open brings a small file's contents, or a
 //! small directory's names.
 
+use std::ops::Range;
+
 use emberfs_types::{
     Caller, Cookie, Create, FileId, Inode, InodeId, Kind, Name, Op, ProcessId, R_OK, Reply, W_OK,
 };
@@ -12,7 +14,7 @@ use emberfs_types::{
 use crate::entry::{Entry, Key, Value};
 use crate::read_ahead::HEAD;
 use crate::stat_ahead::{RUN_MAX, Run};
-use crate::{Identity, Loggers, ReadAhead, Sequence, Siblings, StatAhead, Target, Validity};
+use crate::{Identity, Loggers, ReadAhead, Sequence, Siblings, StatAhead, Tails, Target, Validity};
 
 /// A file of up to this size is sent whole when it is opened for reading. Most messages are.
 const SMALL_FILE: u64 = 16 << 10;
@@ -109,15 +111,30 @@ impl<'a> Batch<'a> {
                     _ => {}
                 }
             }
-            Op::Create(Create { name, .. }) | Op::Link { name, .. } | Op::Remove { name, .. } => {
+            Op::Create(Create { name, .. }) | Op::Link { name, .. } => {
                 self.add_name_and_attributes(file, name);
+            }
+            Op::Remove { name, .. } => {
+                self.add_name_and_attributes(file, name);
+                self.add_attributes(file);
             }
             Op::Rename { to_dir, to_name, .. } => {
                 let to_dir = FileId { inode: *to_dir, ..file };
                 self.add_name_and_attributes(to_dir, to_name);
                 self.add_attributes(to_dir);
+                self.add_attributes(file);
             }
             _ => _ = self.add_attributes(file),
+        }
+    }
+
+    /// Adds the end of a large file that has just been opened for reading, if the process reads such ends.
+    pub fn add_tail(&mut self, tails: &mut Tails, file: FileId) {
+        let is_large = |it: &Inode| it.kind == Kind::File && it.size > SMALL_FILE;
+        if let Some(inode) = self.add_attributes(file).filter(is_large)
+            && let Some(Range { start, end }) = tails.note_open(file, inode.size)
+        {
+            self.add_contents(file, start, (end - start) as u32 + 1);
         }
     }
 

@@ -36,6 +36,7 @@ mod renewals;
 mod siblings;
 mod stat_ahead;
 mod table;
+mod tails;
 
 pub use batch::{Batch, Source};
 pub use entry::{Credentials, Identity, Target};
@@ -46,3 +47,4 @@ pub use read_ahead::ReadAhead;
 pub use renewals::Renewals;
 pub use siblings::Siblings;
 pub use stat_ahead::StatAhead;
+pub use tails::Tails;

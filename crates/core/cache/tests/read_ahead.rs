@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use emberfs_cache::{
-    Batch, Cache, Generations, Loggers, OwnWrites, ReadAhead, Sequence, Source, Target, Topic,
-    Validator, Validity,
+    Batch, Cache, Generations, Loggers, OwnWrites, ReadAhead, Sequence, Source, Tails, Target,
+    Topic, Validator, Validity,
 };
 use emberfs_types::{Caller, FileId, Inode, Instant, Kind, Name, Op, R_OK, Reply, Timestamp, W_OK};
 
@@ -136,4 +136,21 @@ fn reads_of_any_length_are_right_while_the_file_changes_and_up_to_its_end() {
             offset = if len % 7 == 0 { offset / 2 } else { offset + len as u64 };
         }
     }
+}
+
+#[test]
+fn the_end_of_a_log_comes_with_its_open_only_while_the_process_reads_such_ends() {
+    let mut tails = Tails::default();
+    let mut round = |from_end: usize| {
+        let (len, mut rig) = (100_000, Rig::open(100_000, R_OK));
+        rig.reply(REPLY_BYTES, |batch, _| batch.add_tail(&mut tails, FILE));
+        let (offset, sent) = ((len - from_end) as u64, rig.sent);
+        let has_missed = rig.misses(offset, 5000);
+        if has_missed {
+            tails.note_miss(FILE, offset, 5000);
+        }
+        (has_missed, sent > 1000)
+    };
+    assert_eq!((0..100).filter(|it| round(1000 + it * 40).0).count(), 4);
+    assert_eq!((0..100).filter(|_| round(50_000).1).count(), 32);
 }

@@ -39,15 +39,20 @@ impl ProcessCache {
     }
 
     /// Stores the entries of a reply.
-    pub fn insert(&self, waiter: &Waiter, Before { writes, is_on_path, surroundings }: Before) {
+    pub fn insert(&self, waiter: &Waiter, Before { writes, surroundings }: Before) {
         if waiter.has_batch()
             && let Ok(mut memory) = self.memory.try_write()
         {
             let (cache, buffer) = memory.split_at_mut(size_of::<Cache>());
             let cache = Cache::in_memory_mut(cache);
+            let number = |cache: &Cache| last_check(cache).map(|it| it.number);
+            let before = number(cache);
             cache.insert(waiter.read_batch(buffer), writes);
-            if let Some(identity) = last_check(cache).filter(|_| is_on_path) {
-                self.checked.note(surroundings, identity.until);
+            if number(cache) != before {
+                self.checked.forget();
+            }
+            if let Some((made_in, identity)) = surroundings.zip(last_check(cache)) {
+                self.checked.note(made_in, identity.until);
             }
         }
     }
@@ -61,7 +66,6 @@ impl ProcessCache {
 #[derive(Clone, Copy)]
 pub struct Before {
     writes: WriteCount,
-    is_on_path: bool,
     surroundings: Option<Surroundings>,
 }
 
@@ -85,7 +89,7 @@ impl Connection {
     pub fn before(&self, request: &Request) -> Before {
         let is_on_path = matches!(request, Request::Path { .. });
         let surroundings = (is_on_path && request.is_poll()).then(|| self.surroundings()).flatten();
-        Before { writes: self.cache.own_writes.count(), is_on_path, surroundings }
+        Before { writes: self.cache.own_writes.count(), surroundings }
     }
 
     /// Reading them takes a descriptor and six system calls, which pays only on a node with many channels.
@@ -163,15 +167,17 @@ impl Connection {
         mount.is_none_or(|id| id == self.cache.accepted_mount.load(Relaxed)).then_some(())?;
         self.consult(|cache, validator| {
             let identity = last_check(cache)?;
-            let is_recent = validator.now < identity.until;
-            (is_recent || self.cache.checked.is_known()).then_some(())?;
+            let checked = &self.cache.checked;
+            let is_recent = validator.now < identity.until || checked.is_recent(validator.now);
+            (is_recent || checked.is_known()).then_some(())?;
             let answer = match cache.walk(validator, identity, start, path)? {
                 Ok((_, Kind::Symlink)) if follow => return None,
                 Ok((file, _)) => Ok(finish(cache, validator, identity, file)?),
                 Err(errno) => Err(errno),
             };
             // This costs system calls, so it comes last.
-            let is_unmoved = || self.checked_surroundings().is_some();
+            let is_unmoved =
+                || self.checked_surroundings().inspect(|_| checked.renew(validator.now)).is_some();
             (identity.credentials == credentials() && (is_recent || is_unmoved())).then_some(answer)
         })
     }

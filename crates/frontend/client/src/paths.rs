@@ -17,7 +17,7 @@ use crate::shard_hints::HintKey;
 use crate::sys::{BlockedSignals, NoCancellation};
 use crate::table::{Lazy, Opened, Vacancy};
 use crate::threads::is_like_main_thread;
-use crate::{Served, Stat, debts, descriptors, kept_paths, settings, streams, upgrade};
+use crate::{Served, Stat, debts, descriptors, kept_paths, settings, streams, surroundings, upgrade};
 
 /// The flags of `open` that an open file keeps.
 const KEPT_FLAGS: i32 = libc::O_ACCMODE
@@ -217,6 +217,7 @@ impl<'a> MountPath<'a> {
         let _guards = (BlockedSignals::for_upgrade(), NoCancellation::new());
         let (mounts, mount) = (&self.process.mounts, self.key.mount);
         let known = mounts.point(mount)?;
+        surroundings::before_probe(self.process);
         // The path was judged by the old table, so go on only if the mount is where it was.
         let point = mounts.scan().then(|| mounts.point(mount))??;
         (point.as_bytes() == known.as_bytes()).then_some(())?;

@@ -61,24 +61,52 @@ fn mount_generation(process: &Process) -> Option<u64> {
     Some(generation.fetch_add(1, Relaxed) + 1)
 }
 
-/// The surroundings in which the node last checked the process, or zero if they are not known.
+/// Ends every earlier reading. The node asks for a probe before it accepts other surroundings.
+pub fn before_probe(process: &Process) {
+    _ = process.mount_generation.fetch_update(Relaxed, Relaxed, |it| (it != 0).then_some(it + 1));
+}
+
+/// The surroundings in which the node has found the process to have its present identity.
 #[derive(Default)]
-pub struct Checked(AtomicU64);
+pub struct Checked {
+    /// Zero if they are not known.
+    hash: AtomicU64,
+    /// When the process must compare them with its own again.
+    until: AtomicU64,
+}
 
 impl Checked {
     /// Notes that a call which was `made_in` some surroundings rested on a check that lasts `until`.
-    pub fn note(&self, made_in: Option<Surroundings>, until: Instant) {
-        // A check from before the call may be of other surroundings.
-        let known = made_in.filter(|&it| until >= it.1 + RECHECK_AFTER || self.is(it));
-        self.0.store(known.map_or(0, |it| it.0.get()), Relaxed);
+    pub fn note(&self, made_in: Surroundings, until: Instant) {
+        if !self.is(made_in) {
+            self.forget();
+            // A check from before the call may be of other surroundings.
+            if until >= made_in.1 + RECHECK_AFTER {
+                self.hash.store(made_in.0.get(), Relaxed);
+            }
+        }
+    }
+
+    pub fn forget(&self) {
+        self.hash.store(0, Relaxed);
+        self.until.store(0, Relaxed);
+    }
+
+    /// Notes that a comparison which `began` then has found them unchanged.
+    pub fn renew(&self, began: Instant) {
+        self.until.store((began + RECHECK_AFTER).0, Relaxed);
+    }
+
+    pub fn is_recent(&self, now: Instant) -> bool {
+        now.0 < self.until.load(Relaxed)
     }
 
     pub fn is_known(&self) -> bool {
-        self.0.load(Relaxed) != 0
+        self.hash.load(Relaxed) != 0
     }
 
     pub fn is(&self, surroundings: Surroundings) -> bool {
-        self.0.load(Relaxed) == surroundings.0.get()
+        self.hash.load(Relaxed) == surroundings.0.get()
     }
 }
 
@@ -86,9 +114,18 @@ impl Checked {
 fn a_check_counts_only_for_the_surroundings_that_were_read_before_it() {
     let (checked, until) = (Checked::default(), Instant(10) + RECHECK_AFTER);
     let at = |hash, time| Surroundings(NonZeroU64::new(hash).unwrap(), Instant(time));
-    checked.note(Some(at(1, 9)), until);
-    checked.note(Some(at(1, 11)), until);
+    checked.note(at(1, 9), until);
+    checked.note(at(1, 11), until);
     assert!(checked.is(at(1, 99)) && !checked.is(at(2, 99)));
-    checked.note(Some(at(2, 12)), until);
+    checked.note(at(2, 12), until);
     assert!(!checked.is(at(1, 99)) && !checked.is(at(2, 99)));
+}
+
+#[test]
+fn a_comparison_lasts_as_long_as_a_check_and_ends_with_its_surroundings() {
+    let (checked, until) = (Checked::default(), Instant(10) + RECHECK_AFTER);
+    checked.renew(Instant(10));
+    assert!(checked.is_recent(Instant(until.0 - 1)) && !checked.is_recent(until));
+    checked.note(Surroundings(NonZeroU64::MIN, Instant(0)), until);
+    assert!(!checked.is_recent(Instant(10)));
 }

@@ -7,7 +7,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use emberfs_cache::{Batch, Identity, Source};
 use emberfs_shm::{FileCall, READ_MAX, Slot};
-use emberfs_types::{Caller, Cookie, LockMode, Op, Reply, W_OK};
+use emberfs_types::{Caller, Cookie, LockMode, Op, R_OK, Reply, W_OK};
 
 use crate::Server;
 use crate::channel::ChannelId;
@@ -29,11 +29,12 @@ const LISTED_WITH_OPEN: u32 = 256;
 /// wasted on a process that only writes.
 pub struct Demand {
     replies_since_miss: u32,
+    has_missed: bool,
 }
 
 impl Default for Demand {
     fn default() -> Self {
-        Self { replies_since_miss: REPLIES_PER_MISS - FIRST_REPLIES }
+        Self { replies_since_miss: REPLIES_PER_MISS - FIRST_REPLIES, has_missed: false }
     }
 }
 
@@ -41,6 +42,7 @@ impl Demand {
     /// Counts a reply, and returns whether it should carry entries. A miss is a call that the cache
     /// could have answered.
     const fn note_reply(&mut self, is_miss: bool) -> bool {
+        self.has_missed |= is_miss;
         self.replies_since_miss =
             if is_miss { 0 } else { self.replies_since_miss.saturating_add(1) };
         self.replies_since_miss <= REPLIES_PER_MISS
@@ -90,6 +92,9 @@ impl Server {
                 batch.add_after(*file, op);
             }
         }
+        if let Some(&(file, Op::Open { access: R_OK })) = steps.last() {
+            batch.add_tail(&mut channel.tails, file);
+        }
         if only_looks && let Some((dir, Op::Lookup(name))) = steps.last() {
             batch.add_following(&mut channel.stat_ahead, *dir, name);
             batch.add_siblings(&mut channel.siblings, *dir, name);
@@ -118,12 +123,16 @@ impl Server {
         let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
         let is_miss =
             matches!(call, FileCall::Stat | FileCall::Read { .. } | FileCall::List { .. });
-        // A process looks at a file after it has locked it, and not after it has unlocked it.
+        // A process looks at a file after it has locked it, and after an unlock only to see what it has written.
         let is_unlock = matches!(call, FileCall::Lock { mode, .. } | FileCall::Flock { mode, .. } if mode == LockMode::Unlocked);
-        let only_appends = |it: &mut Entry| it.appends && it.open.access == W_OK;
+        // Only a process that polls looks at a file that it can only append to.
+        let polls = channel.demand.has_missed;
+        let is_unseen = |it: &mut Entry| {
+            (is_unlock && it.logs_on.is_none()) || (!polls && it.appends && it.open.access == W_OK)
+        };
         if !channel.demand.note_reply(is_miss)
-            || is_unlock
-            || (!is_miss && self.open_files.get(channel.process, open).is_some_and(only_appends))
+            || ((is_unlock || !polls)
+                && self.open_files.get(channel.process, open).is_some_and(is_unseen))
         {
             return;
         }
@@ -133,6 +142,7 @@ impl Server {
         let mut batch = Batch::new(source, &self.open_files.loggers, (&caller, id.0), None, room);
         match (call, reply) {
             (FileCall::Read { offset, len }, _) => {
+                channel.tails.note_miss(file, offset, len);
                 let exchange = (&Op::Read { offset, len }, reply);
                 if !batch.add_read_ahead(&mut channel.read_ahead, file, exchange) {
                     batch.add_read(file, exchange, since);

@@ -307,6 +307,37 @@ fn a_poller_in_a_crowd_answers_itself_and_still_sees_new_mail_and_new_mounts() {
     });
 }
 
+#[test]
+fn a_process_in_a_crowd_answers_its_own_poll_after_its_own_changes() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let (mount, sleepers) = (cluster.mount(1), sleepers(&cluster.mount(1)));
+        let (dir, log) = (mount.join("box"), mount.join("box/log"));
+        fs::create_dir(&dir).unwrap();
+        chmod(&dir, 0o777);
+        let mut session = poller(|| {
+            deliver(&dir.join("mail"), b"mail").unwrap();
+            fs::remove_file(dir.join("mail")).unwrap();
+            let mut file = File::options().append(true).create(true).open(&log).unwrap();
+            file.write_all(b"entry").and_then(|()| file.sync_all()).unwrap();
+            drop(file);
+            thread::sleep(2 * RECHECK_AFTER);
+            for path in [&log, &dir] {
+                let size = fs::metadata(path).unwrap().len();
+                assert_eq!(size.cast_signed(), rustix::fs::stat(path).unwrap().st_size);
+            }
+        });
+        let pid = session.members[0].0.as_raw().cast_unsigned();
+        let answers_itself = || {
+            let before = counts(&mount, pid).in_process;
+            session.act();
+            (counts(&mount, pid).in_process >= before + 2).then_some(())
+        };
+        wait_for("both answers from the cache", answers_itself).unwrap();
+        session.dismiss();
+        sleepers.dismiss();
+    });
+}
+
 /// Has pollers queue for the test in place of node 1.
 fn take_over_turns(cluster: &Cluster) -> UnixListener {
     let path = runtime_dir(cluster).join([SOCKET, TURNS_SUFFIX].concat());
