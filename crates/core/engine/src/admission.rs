@@ -55,6 +55,9 @@ const MESSAGE_SHARES: usize = 32;
 const NEAR_COMMIT: Duration = Duration::from_micros(400);
 /// More uncommitted shares than this show that a link or a replica is slow, and not only far.
 const MESSAGE_IN_FLIGHT: usize = 4;
+/// Where commits are far slower than near ones, a message's shares grow until [`MESSAGE_IN_FLIGHT`] of them last a commit.
+/// Mail then waits behind one for a small part of its own time. They grow at most this many times.
+const GROWTH_MAX: u32 = 8;
 
 /// The refill rate of each process's token bucket: 2 MB/s, or ten times what a mailbox process
 /// writes. A process is a *heavy* writer while it is more than half a share ahead of that rate.
@@ -101,6 +104,8 @@ pub(crate) struct Admission {
     /// When the shares so far would have entered at [`MESSAGE_PER_BYTE`], and whether that was far off.
     shares_paid: Instant,
     is_stream: bool,
+    /// How many times the usual size the last share could have.
+    growth: u32,
     /// When the records of the last small write, and of the last heavy one, will have been sent.
     light_sent: Instant,
     share_sent: Instant,
@@ -127,6 +132,7 @@ impl Admission {
             share_began,
             shares_paid: Instant::default(),
             is_stream: false,
+            growth: 1,
             light_sent,
             share_sent,
         }
@@ -182,11 +188,12 @@ impl Admission {
         let Some(Backlog { uncommitted, unflushed }) = (!self.held.is_empty()).then(backlog) else {
             return;
         };
-        let limit = if self.is_stream { SHARES_IN_FLIGHT * self.share } else { self.share / 2 };
+        let share = self.share * self.growth as usize;
+        let limit = if self.is_stream { SHARES_IN_FLIGHT * self.share } else { share / 2 };
         if uncommitted < limit {
             self.share_ends = Instant::default();
-        } else if unflushed < limit && uncommitted < MESSAGE_IN_FLIGHT * self.share {
-            self.share_ends = self.share_ends.min(self.share_began + NEAR_COMMIT);
+        } else if unflushed < limit && uncommitted < MESSAGE_IN_FLIGHT * share {
+            self.share_ends = self.share_ends.min(self.share_began + NEAR_COMMIT * self.growth);
         }
     }
 
@@ -199,12 +206,15 @@ impl Admission {
     }
 
     /// Admits the next share, if it is due.
-    fn admit_share(&mut self, now: Instant) {
+    fn admit_share(&mut self, now: Instant, commit_time: Duration) {
         if now < self.deadline() {
             return;
         }
+        let fitting = commit_time.as_micros() / NEAR_COMMIT.as_micros() / MESSAGE_IN_FLIGHT as u128;
+        let most = if self.is_stream { 1 } else { GROWTH_MAX };
+        self.growth = fitting.clamp(1, most.into()) as u32;
         let mut bytes = 0;
-        while bytes < self.share
+        while bytes < self.share * self.growth as usize
             && let Some(mut held) = self.held.pop_front()
         {
             let Op::Write(write) = &held.call.op else { unreachable!("only writes are held") };
@@ -253,7 +263,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     /// Admits the next share of heavy writes, if it is due. It should follow the turn's other inputs.
     pub fn admit_share(&mut self) {
-        self.admission.admit_share(self.shared.now);
+        self.admission.admit_share(self.shared.now, self.shared.commit_time.get());
         self.take_admitted();
     }
 
@@ -322,7 +332,7 @@ mod tests {
         for call in calls {
             admission.push(CallId(0), call, PageCacheRole::Bypassed, now);
         }
-        admission.admit_share(now);
+        admission.admit_share(now, NEAR_COMMIT);
         let pid = |admitted| match admitted {
             Admitted::Call(_, call, _) => call.caller.process.pid,
             Admitted::Fragment(..) => FRAGMENT,
@@ -360,6 +370,17 @@ mod tests {
             now = now + NEAR_COMMIT;
             assert_eq!(admission.deadline() == now, shares < MESSAGE_IN_FLIGHT);
         }
+    }
+
+    #[test]
+    fn a_message_s_shares_grow_with_the_time_of_a_commit_and_a_stream_s_do_not() {
+        let first_share = |mut admission: Admission, commit_ms| {
+            admission.push(CallId(0), write(1, 15 * SHARE), PageCacheRole::Bypassed, START);
+            admission.admit_share(START, Duration::from_millis(commit_ms));
+            admission.admitted.len()
+        };
+        assert_eq!([0, 3, 7, 100].map(|it| first_share(Admission::default(), it)), [1, 1, 4, 8]);
+        assert_eq!(first_share(in_a_stream(), 100), 1);
     }
 
     #[test]

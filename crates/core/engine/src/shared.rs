@@ -9,6 +9,7 @@ use emberfs_types::{
 };
 
 use crate::callers::Callers;
+use crate::commit_time::CommitTime;
 use crate::logging::Logging;
 use crate::message::{Body, SessionMessage};
 use crate::primary::journal_space::Shortage;
@@ -39,6 +40,7 @@ pub(crate) struct Shared {
     pub generations: Option<Generations>,
     pub stalls: Stalls,
     pub pacer: Pacer,
+    pub commit_time: CommitTime,
     pub probes: Probes,
     pub refreshes: RefreshWindow,
     /// The volumes led here in which changes wait for room.

@@ -128,6 +128,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 logging: Logging::default(),
                 generations: None,
                 stalls: node_state.stalls.clone(),
+                commit_time: crate::commit_time::CommitTime::default(),
                 pacer: node_state.pacer.clone(),
                 probes: node_state.probes.clone(),
                 refreshes: RefreshWindow::new(node_state.refreshes.clone()),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use emberfs_types::{Index, Instant, NodeId, TIMING};
 
+use crate::commit_time::CommitTime;
 use crate::message::Response;
 
 /// Commits count as slow once one has taken this long, and for [`SLOW_HOLD`] afterwards.
@@ -19,6 +20,8 @@ pub(super) struct Commits {
     committed: Index,
     /// Since when the next commit has been awaited, if one is.
     awaited_since: Instant,
+    /// Whether that wait began with its record, which had none ahead of it.
+    is_timed: bool,
     slow_until: Instant,
     /// The last record whose call has returned to its caller. Later records belong to calls that
     /// have not returned, which no fsync has to cover.
@@ -41,6 +44,7 @@ impl Commits {
             last,
             committed,
             awaited_since: now,
+            is_timed: false,
             slow_until: now,
             returned: committed,
             returned_change: committed,
@@ -72,7 +76,7 @@ impl Commits {
 
     pub fn appended(&mut self, index: Index, now: Instant) {
         if self.last == self.committed {
-            self.awaited_since = now;
+            (self.awaited_since, self.is_timed) = (now, true);
         }
         self.last = index;
     }
@@ -90,7 +94,10 @@ impl Commits {
         self.min_dependency = index;
     }
 
-    pub fn advance(&mut self, committed: Index, now: Instant) {
+    pub fn advance(&mut self, committed: Index, now: Instant, time: &mut CommitTime) {
+        if std::mem::take(&mut self.is_timed) {
+            time.note(now - self.awaited_since, now);
+        }
         if now - self.awaited_since >= SLOW {
             self.slow_until = now + SLOW_HOLD;
         }
