@@ -156,7 +156,12 @@ impl Drop for NoCancellation {
 
 /// Keeps signals from this thread, and its `errno` as it was, until it is dropped. The signals of
 /// faults are let through, because the kernel kills a thread that has blocked its own fault.
-pub struct BlockedSignals(libc::sigset_t, c_int);
+pub struct BlockedSignals {
+    before: libc::sigset_t,
+    errno: c_int,
+    /// They were all blocked already, as in a call's inner steps, so there is nothing to put back.
+    is_nested: bool,
+}
 
 impl BlockedSignals {
     pub fn new() -> Self {
@@ -178,7 +183,11 @@ impl BlockedSignals {
                 libc::sigdelset(&raw mut all, fault);
             }
             libc::pthread_sigmask(how, &raw const all, &raw mut before);
-            Self(before, *libc::__errno_location())
+            // The kernel's signals are the first word of a set. It never blocks two of them.
+            let word = mem::transmute_copy::<libc::sigset_t, u64>;
+            let unblockable = 1 << (libc::SIGKILL - 1) | 1 << (libc::SIGSTOP - 1);
+            let is_nested = word(&before) | unblockable == word(&all);
+            Self { before, errno: *libc::__errno_location(), is_nested }
         }
     }
 }
@@ -188,7 +197,7 @@ impl BlockedSignals {
     pub fn program_takes(&self) -> impl Iterator<Item = c_int> {
         // SAFETY: the set is a valid one.
         (1..=libc::SIGRTMAX())
-            .filter(|&it| unsafe { libc::sigismember(&raw const self.0, it) } == 0)
+            .filter(|&it| unsafe { libc::sigismember(&raw const self.before, it) } == 0)
     }
 
     /// Waits until a descriptor can be written, or `limit` has passed. Meanwhile it lets in the program's
@@ -207,7 +216,7 @@ impl BlockedSignals {
                 mask: &libc::sigset_t,
             ) -> c_int;
         }
-        let (fd, mut mask) = (fd.map_or(-1, |it| it.as_raw_fd()), self.0);
+        let (fd, mut mask) = (fd.map_or(-1, |it| it.as_raw_fd()), self.before);
         for signal in self.program_takes().filter(|&it| held(it)) {
             // SAFETY: the set is a valid one.
             unsafe { libc::sigaddset(&raw mut mask, signal) };
@@ -229,8 +238,10 @@ impl Drop for BlockedSignals {
     fn drop(&mut self) {
         // SAFETY: the set is one that the kernel gave, and the address is this thread's own `errno`.
         unsafe {
-            libc::pthread_sigmask(libc::SIG_SETMASK, &raw const self.0, ptr::null_mut());
-            *libc::__errno_location() = self.1;
+            if !self.is_nested {
+                libc::pthread_sigmask(libc::SIG_SETMASK, &raw const self.before, ptr::null_mut());
+            }
+            *libc::__errno_location() = self.errno;
         }
     }
 }
@@ -262,7 +273,7 @@ pub struct HeldSignals {
 impl HeldSignals {
     pub fn new() -> Self {
         let blocked = BlockedSignals::new();
-        PROGRAM_MASK.set(Some(blocked.0));
+        PROGRAM_MASK.set(Some(blocked.before));
         Self { _blocked: blocked }
     }
 }
@@ -486,4 +497,13 @@ fn a_close_ends_its_descriptor_and_may_fail() {
     close(writer.into_raw_fd());
     assert_eq!(rustix::io::read(reader, &mut [0]), Ok(0));
     close(RawFd::MAX);
+}
+
+#[test]
+fn only_the_outermost_block_of_signals_puts_the_mask_back() {
+    let taken = || BlockedSignals::new().program_takes().count();
+    let (before, outer) = (taken(), BlockedSignals::new());
+    assert!(!outer.is_nested && BlockedSignals::new().is_nested && taken() < before);
+    drop(outer);
+    assert_eq!(taken(), before);
 }
