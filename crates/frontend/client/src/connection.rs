@@ -520,7 +520,8 @@ impl Connection {
         !self.sender.is_closed()
     }
 
-    fn announce(&self, published: Published) {
+    /// Has the node look at a record that has just been published.
+    pub fn announce(&self, published: Published) {
         if published.is_idle {
             self.ringer.ring(self.bell);
         }

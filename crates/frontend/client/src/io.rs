@@ -2,7 +2,6 @@
 
 use std::io::{IoSlice, IoSliceMut};
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::sync::MutexGuard;
 use std::time::Duration;
 
 use emberfs_shm::{FileCall, Outcome, READ_MAX, Request, WRITE_MAX};
@@ -99,31 +98,6 @@ impl OpenFile<'_> {
             self.grant().set(holder(id), reply.waiter.published.generation, token);
         }
         done(reply.outcome)
-    }
-
-    /// Hands the node a long write's data, in steps between which it can serve others.
-    fn stage(&self, mut data: &[IoSlice], len: usize) -> Option<MutexGuard<'_, ()>> {
-        let turn = self.retry().attempt(|| self.connection.staging.try_lock().ok())?;
-        let mut at = 0;
-        let mut send = |step: &[IoSlice]| {
-            let reply = self.ask(FileCall::Stage { at, len: len as u32 }, step)?;
-            at += total(step)? as u32;
-            (reply.outcome == Outcome::Done).then_some(())
-        };
-        while let Some(first) = data.first() {
-            let ends = data.iter().scan(0, |end, buffer| {
-                *end += buffer.len();
-                Some(*end)
-            });
-            let fitting = ends.take_while(|&end| end <= WRITE_MAX).count();
-            if fitting == 0 {
-                first.chunks(WRITE_MAX).try_for_each(|step| send(&[IoSlice::new(step)]))?;
-            } else {
-                send(&data[..fitting])?;
-            }
-            data = &data[fitting.max(1)..];
-        }
-        Some(turn)
     }
 
     /// Gives the end of what was written.
@@ -271,7 +245,7 @@ fn touch(data: &[IoSlice]) {
     }
 }
 
-fn total(buffers: &[impl std::ops::Deref<Target = [u8]>]) -> Option<usize> {
+pub(crate) fn total(buffers: &[impl std::ops::Deref<Target = [u8]>]) -> Option<usize> {
     buffers.iter().try_fold(0_usize, |len, buffer| len.checked_add(buffer.len()))
 }
 

@@ -56,6 +56,7 @@ mod process;
 mod sending;
 mod settings;
 mod shard_hints;
+mod staging;
 mod streams;
 mod surroundings;
 mod syncing;

@@ -17,7 +17,9 @@ use crate::shard_hints::HintKey;
 use crate::sys::{BlockedSignals, NoCancellation};
 use crate::table::{Lazy, Opened, Vacancy};
 use crate::threads::is_like_main_thread;
-use crate::{Served, Stat, debts, descriptors, kept_paths, settings, streams, surroundings, upgrade};
+use crate::{
+    Served, Stat, debts, descriptors, kept_paths, settings, streams, surroundings, upgrade,
+};
 
 /// The flags of `open` that an open file keeps.
 const KEPT_FLAGS: i32 = libc::O_ACCMODE

@@ -110,6 +110,13 @@ impl Sender {
         Ok(Waiter { claim, published })
     }
 
+    /// Whether the ring can take so many records of the largest size.
+    pub fn has_room_for(&self, records: usize) -> bool {
+        let needed = records * (WRITE_MAX + layout::RECORD_ALIGN);
+        Tail(self.memory.u64(TAIL).load(Acquire)).place() + needed as u64
+            <= self.memory.u64(FREED).load(Acquire) + RING_BYTES as u64
+    }
+
     /// Tells the node that the process has an exit guard, which may be older than this log.
     pub fn note_exit_guard(&self) {
         let word = self.memory.u64(GUARDED);
