@@ -17,3 +17,17 @@ The tests are `under_a_hold_a_shortage_takes_only_what_a_backup_has`, `a_hold_fo
 ## Attack
 
 An independent check filled all three disks under a hold. That [stopped both writes and backups](ha2-hold-on-full-disks.md), and has been fixed.
+
+## A rename before the first backup
+
+`hold add` now also stores the file's number, in an object beside the hold's record. The backups still serve the holds that lack it. That costs one more read for each hold, in each prune and erasure.
+The test is `a_hold_follows_a_home_that_is_renamed_before_its_first_backup`.
+
+What is renamed out of the held path stays open. A link and a removal, as Dovecot moves mail, and a move to another volume both leave the file in the trash, so only `rename` escapes. None of these has been built:
+
+| option | why not yet |
+| --- | --- |
+| Refuse to erase anything in the volume that has changed since the hold began | No active user could be erased for as long as a neighbour is held. |
+| Fail such a rename with `EXDEV`, so that `mv` copies | A hold on one folder would break Dovecot's renames, and any hold those of `restore --exact`. |
+| Log the rename as a removal | `undelete` could bring a message back under each name that it has had. |
+| Tell the volume which directories are held, and have it note each file that leaves one | That should work. It needs new calls and stored entries, and a walk to the top in each rename of a held volume. |

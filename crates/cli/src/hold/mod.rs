@@ -5,14 +5,15 @@
 mod guard;
 
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{self, Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use chrono::SecondsFormat;
 use clap::{Args, Subcommand};
 use emberfs_admin::{Config, mounts};
-use emberfs_backup::{Holds, Repository};
-use emberfs_types::Version;
+use emberfs_backup::{HeldFile, Holds, Repository};
+use emberfs_types::{FileId, Version};
 use serde_json::{Value, json};
 
 use crate::backup::{Location, saved_path};
@@ -143,7 +144,13 @@ fn change(
         );
         warn_of_another_repository(&cluster.config, url);
     }
+    let files = running.filter(|_| is_held).map(|it| find_files(it, paths));
     let holds = repository.set_holds(paths, is_held)?;
+    for file in files.iter().flatten() {
+        repository
+            .record_held_file(&holds, file)
+            .context("the hold is not complete. Give the command again")?;
+    }
     if let Some(cluster) = cluster {
         cluster.and_then(|it| tell_volumes(&it, repository, paths)).context(
             "the repository has the change, but not every volume's trash knows of it. Give the command again",
@@ -155,6 +162,15 @@ fn change(
         );
     }
     Ok(holds)
+}
+
+/// The files that have some of these paths now. A volume that is down gives none, and then cannot be told either.
+fn find_files(cluster: &Cluster, paths: &[PathBuf]) -> Vec<HeldFile> {
+    let find = |path: &PathBuf| {
+        let file = FileId::from_number(cluster.path(path).symlink_metadata().ok()?.ino());
+        Some(HeldFile::new(path.clone(), cluster.config.name_in_backups(), file))
+    };
+    paths.iter().filter_map(find).collect()
 }
 
 /// Fails unless the node with this configuration runs.

@@ -420,5 +420,6 @@ fn golden() {
         .postcard::<crate::VolumeSettings>("settings")
         .postcard::<crate::check::Ledger>("ledger")
         .postcard::<crate::Holds>("holds")
+        .postcard::<crate::HeldFile>("held file")
         .check();
 }

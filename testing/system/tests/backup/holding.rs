@@ -199,6 +199,23 @@ fn known_bug_removed_since_misses_a_directory_that_came_and_left_between_two_bac
 }
 
 #[test]
+fn a_hold_follows_a_home_that_is_renamed_before_its_first_backup() {
+    let (mut cluster, repo) = (healthy(builder()), Repo::in_directory());
+    repo.configure(&mut cluster, "interval_s = 0");
+    let top = cluster.mount(1);
+    shell(&top, "mkdir ada bob; echo mail >ada/1");
+    cluster.emberfs(&[&"hold", &"add", &top.join("ada")]).unwrap();
+    shell(&top, "mv ada lovelace");
+    expect_failure(&mut emberfs(&[&"erase", &"--yes", &top.join("lovelace")]), "has been renamed");
+    cluster.emberfs(&[&"erase", &"--yes", &top.join("bob")]).unwrap();
+    let first = repo.run(&top);
+    shell(&top, "rm -r lovelace");
+    let [_, _, _] = [(); 3].map(|()| repo.run(&top));
+    let pruned = repo.ok(&[&"prune", &"/", &"--keep-last=1"]);
+    assert!(pruned[0]["kept"].as_array().unwrap().contains(&first["id"]), "{pruned}");
+}
+
+#[test]
 #[should_panic(expected = "the held mail has been erased")]
 fn known_bug_a_hold_misses_a_rename_of_what_no_backup_has_at_the_held_path() {
     let (mut cluster, repo) = (healthy(builder()), Repo::in_directory());
@@ -206,7 +223,7 @@ fn known_bug_a_hold_misses_a_rename_of_what_no_backup_has_at_the_held_path() {
     let top = cluster.mount(1);
     shell(&top, "mkdir ada; echo mail >ada/1");
     cluster.emberfs(&[&"hold", &"add", &top.join("ada")]).unwrap();
-    shell(&top, "mv ada lovelace");
-    let erased = cluster.emberfs(&[&"erase", &"--yes", &top.join("lovelace")]);
+    shell(&top, "mkdir bob; mv ada/1 bob");
+    let erased = cluster.emberfs(&[&"erase", &"--yes", &top.join("bob")]);
     assert!(erased.is_err(), "the held mail has been erased");
 }

@@ -3,6 +3,7 @@
 //! ```text
 //! held/PATH_SINCE         the record of one hold, with the path
 //! held/PATH_SINCE_ended   an empty object, which ends it
+//! held/PATH_SINCE_file    the file that had the path when the hold was added, if the command could see it
 //! holds                   the list of the holds that have not ended
 //! ```
 //!
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use chrono::Utc;
 
-use super::Holds;
+use super::{HeldFile, Holds};
 use crate::crypto::is_pseudonym;
 use crate::mutable::Mutable;
 use crate::storage::{WRITES_MAX, back_off};
@@ -29,8 +30,13 @@ const LIST: &str = "holds";
 const WITNESS: &str = "catalogs/holds";
 const RECORDS: &str = "held";
 const ENDED: &str = "_ended";
+const FILE: &str = "_file";
 
 impl Mutable for Holds {
+    const IS_EXPENDABLE: bool = false;
+}
+
+impl Mutable for HeldFile {
     const IS_EXPENDABLE: bool = false;
 }
 
@@ -57,10 +63,11 @@ impl Stored {
     }
 }
 
-/// Whether this is the name of a record or of its end.
+/// Whether this is the name of a record, or of an object that goes with one.
 pub fn is_record(name: &str) -> bool {
     let own = name.strip_prefix(RECORDS).and_then(|it| it.strip_prefix('/'));
-    let parts = own.and_then(|it| it.strip_suffix(ENDED).unwrap_or(it).split_once('_'));
+    let own = own.map(|it| it.strip_suffix(ENDED).or_else(|| it.strip_suffix(FILE)).unwrap_or(it));
+    let parts = own.and_then(|it| it.split_once('_'));
     parts.is_some_and(|(path, since)| is_pseudonym(path) && names::is_written::<i64>(since))
 }
 
@@ -96,6 +103,29 @@ impl Repository {
             back_off(attempt);
         }
         Err(Error::Unwritable(LIST.into()))
+    }
+
+    /// Has the hold on a file's path follow that file through renames, unless it follows one already.
+    pub fn record_held_file(&self, holds: &Holds, file: &HeldFile) -> Result<()> {
+        match self.name_of_held_file(holds, &file.path) {
+            Some(name) if !self.storage.exists(&name)? => {
+                self.storage.put(&name, self.seal(&name, file))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn recorded_file(&self, holds: &Holds, path: &Path) -> Result<Option<HeldFile>> {
+        let Some(name) = self.name_of_held_file(holds, path) else { return Ok(None) };
+        match self.storage.get(&name) {
+            Err(Error::Missing(_)) => self.expect_config().map(|()| None),
+            bytes => bytes.and_then(|it| self.unseal(&name, &it)).map(Some).map_err(explain),
+        }
+    }
+
+    fn name_of_held_file(&self, holds: &Holds, path: &Path) -> Option<String> {
+        let (path, &since) = holds.0.get_key_value(path.as_os_str().as_bytes())?;
+        Some(self.hold_name(&(path.clone(), since)) + FILE)
     }
 
     fn begin_hold(&self, path: &[u8], stored: &mut Stored) -> Result<()> {
@@ -145,7 +175,8 @@ impl Repository {
         let mut begun: BTreeSet<_> = list.0.clone().into_iter().collect();
         let known: BTreeSet<_> = begun.iter().map(|it| self.hold_name(it)).collect();
         let unread = (listed.iter().map(|it| &it.name))
-            .filter(|it| !it.ends_with(ENDED) && !ended.contains(*it) && !known.contains(*it));
+            .filter(|it| !it.ends_with(ENDED) && !it.ends_with(FILE))
+            .filter(|it| !ended.contains(*it) && !known.contains(*it));
         let read = |name: &String| self.unseal::<Holds>(name, &self.storage.get(name)?);
         begun.extend(parallel::map(unread, read).map_err(explain)?.into_iter().flat_map(|it| it.0));
         Ok(Stored { list, begun, ended })
