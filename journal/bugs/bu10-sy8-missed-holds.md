@@ -26,13 +26,13 @@ An independent check found two gaps on a node without `[backup]`.
 For a volume without a mark the guard took one survey, so it missed a repository whose node was 1.4 s late. Its own test could have failed that way on a busy machine. It now takes up to three.
 A node that was paused for 3.6 s let `erase` destroy a held home before, and no longer does. No test keeps that, since it would have to judge time. An unreachable node now delays each check by about 4 s.
 
-A held volume without a primary is still removed (HA3). So is an unmarked one whose repository's node stays silent, as the code reads.
+A held volume without a primary was still removed ([HA3](ha3-held-volume-without-a-primary.md)). An unmarked one whose repository's node stays silent still is, as the code reads.
 
 | option | why not |
 | --- | --- |
 | Refuse if the mark cannot be read | `--destroy-files` exists to remove such volumes, in clusters without backups too. |
 | Go by the root volume's mark | A cluster need not back up that volume, and a hold in another does not mark it. |
-| Have each copy report its stored mark | That would do for a volume without a primary. It needs a new field in the nodes' summary, and has not been built. |
+| Have each copy report its stored mark | That would do for a volume without a primary. It needs a new field in the nodes' summary, and was built later. |
 
 ## A refusal that looked needless
 

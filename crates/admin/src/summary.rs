@@ -76,6 +76,10 @@ pub struct Summary {
     /// Whether its configuration has `[backup]`. A status lacks it, and release 0.6 leaves it out.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub has_repository: Option<bool>,
+    /// Whether each of its copies has the mark of a hold, unless the copy is empty or unreadable. A status lacks it,
+    /// and so does the answer of release 0.6, or of a node whose disk is late.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hold_marks: Option<BTreeMap<VolumeId, bool>>,
 }
 
 impl Summary {
@@ -126,6 +130,7 @@ impl From<&Status> for Summary {
             map_answers: None,
             barred: None,
             has_repository: None,
+            hold_marks: None,
             replica_nodes: (served.clone())
                 .flat_map(|copy| copy.replicas.iter().map(|it| it.node).chain(copy.joining))
                 .collect(),

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use emberfs_backup::{Repository, original_path};
-use emberfs_types::{InodeId, TrashOp, VolumeId};
+use emberfs_types::{InodeId, Member, TrashOp, VolumeId};
 
 use crate::cluster::{Cluster, with_retries};
 use crate::show::safe;
@@ -48,12 +48,14 @@ impl<'a> Doomed<'a> {
             explains_mark |= self.expect_none_in(cluster, repository)?;
         }
         // A volume without a primary cannot be asked, and must still be removable.
-        let trash = match undelete::ask(cluster, self.volume, TrashOp::Report) {
-            Err(_) if self.path == Path::new(self.top) => None,
-            trash => trash.context(UNKNOWN)?,
+        let (trash, is_marked) = match undelete::ask(cluster, self.volume, TrashOp::Report) {
+            Err(_) if self.path == Path::new(self.top) => {
+                (None, self.is_marked_in_a_copy(cluster).context(UNKNOWN)?)
+            }
+            trash => trash.map(|it| (it, it.is_some_and(|it| it.is_held()))).context(UNKNOWN)?,
         };
         ensure!(
-            explains_mark || !trash.is_some_and(|it| it.is_held()),
+            explains_mark || !is_marked,
             "something in its volume is held, and only the repository that has the hold can say what. If that \
              hold has been removed, back up the volume"
         );
@@ -85,16 +87,31 @@ impl<'a> Doomed<'a> {
         Ok(holds.around(self.top.as_ref()).next().is_some())
     }
 
+    /// Fails if no copy can say, and one that might has not answered.
+    fn is_marked_in_a_copy(&self, cluster: &Cluster) -> Result<bool> {
+        let members = holders(cluster, &[self.volume])?;
+        let mut unheard = None;
+        for _ in 0..SURVEYS_MAX {
+            let survey = Survey::take(&cluster.config, &members)?;
+            let marks =
+                survey.answers().filter_map(|it| it.1.hold_marks.as_ref()?.get(&self.volume));
+            let late = survey.answers().filter(|it| it.1.hold_marks.is_none()).map(|it| it.0);
+            unheard = late.chain(survey.silent()).next();
+            match marks.max() {
+                None if unheard.is_some() => {}
+                mark => return Ok(mark == Some(&true)),
+            }
+        }
+        bail!(
+            "it has no primary, and node {} does not say what its copy has. Start or upgrade that node, or if it \
+             will never return, run `emberfs node forget --abandon-copies`",
+            unheard.expect("the last survey has missed one")
+        )
+    }
+
     /// Fails if a node of the volume, or of the root volume, has a repository that this one cannot read.
     fn expect_no_repository(&self, cluster: &Cluster, has_backups: bool) -> Result<()> {
-        let mut nodes = Vec::new();
-        for volume in [self.volume, VolumeId::ROOT] {
-            nodes.extend(
-                with_retries(|| cluster.map.read(volume))?.into_iter().flat_map(|it| it.copies),
-            );
-        }
-        let mut members = cluster.members()?;
-        members.retain(|it| nodes.contains(&it.node));
+        let members = holders(cluster, &[self.volume, VolumeId::ROOT])?;
         let mut survey = Survey::take(&cluster.config, &members)?;
         for _ in 1..if has_backups { SURVEYS_MAX } else { SURVEYS_WITHOUT_BACKUPS_MAX } {
             if survey.silent().count() > survey.refused().count() {
@@ -115,4 +132,17 @@ impl<'a> Doomed<'a> {
         }
         Ok(())
     }
+}
+
+/// The nodes that have a copy of any of these volumes.
+fn holders(cluster: &Cluster, volumes: &[VolumeId]) -> Result<Vec<Member>> {
+    let mut nodes = Vec::new();
+    for &volume in volumes {
+        nodes.extend(
+            with_retries(|| cluster.map.read(volume))?.into_iter().flat_map(|it| it.copies),
+        );
+    }
+    let mut members = cluster.members()?;
+    members.retain(|it| nodes.contains(&it.node));
+    Ok(members)
 }

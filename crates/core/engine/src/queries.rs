@@ -242,7 +242,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             !self.primaries.contains_key(volume) && !self.promotions.contains_key(volume)
         };
         let unlisted = self.primaries.values().flat_map(|it| it.unlisted(&self.namespace));
+        let stopped = replication.volumes.iter().filter(|it| it.waiting_for.is_some());
+        let is_held = |it: &VolumeId| self.replicator.undigested(*it).any(|it| it.marks_a_hold());
         Status {
+            newly_held: stopped.map(|copy| copy.volume).filter(is_held).collect(),
             unlisted: unlisted.filter_map(|(it, is_in_use)| is_in_use.then_some(it)).collect(),
             undecodable: won.map(|copy| copy.volume).filter(has_failed).collect(),
             unfinished: self.primaries.values().flat_map(unfinished).collect(),

@@ -32,6 +32,9 @@ pub struct Status {
     /// The volumes that it has won and cannot serve, because their metadata cannot be decoded.
     #[serde(default)]
     pub undecodable: Vec<VolumeId>,
+    /// The volumes without a primary whose copies here have the mark of a hold in an undigested record.
+    #[serde(skip)]
+    pub newly_held: Vec<VolumeId>,
     /// How many live processes have lost a write or a lock.
     pub fenced_processes: usize,
     /// Those processes, so that one that is fenced in several shards is counted once.
@@ -136,6 +139,7 @@ impl Status {
         self.unfinished.extend(other.unfinished);
         self.unlisted.extend(other.unlisted);
         self.undecodable.extend(other.undecodable);
+        self.newly_held.extend(other.newly_held);
         self.fenced.extend(other.fenced);
         self.fenced_processes = self.fenced.len();
         self.counters = self.counters + other.counters;

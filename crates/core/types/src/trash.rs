@@ -9,7 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-use crate::{InodeId, Kind, Name, Timestamp, Usage};
+use crate::{Change, Edit, InodeId, Kind, MetaKey, Name, Record, Timestamp, Usage, read_meta};
 
 /// For how many seconds the trash waits for a backup. A weekly schedule fits, and a single backup by
 /// hand does not make a volume keep its removed files for ever.
@@ -88,6 +88,19 @@ impl Trash {
 
     fn awaits_backup(&self, now: Timestamp) -> bool {
         self.is_held() || self.mark.is_some_and(|mark| age(mark.time, now) < BACKUP_WAIT_S)
+    }
+}
+
+impl Record {
+    /// Whether it leaves the trash [held](Trash::is_held).
+    pub fn marks_a_hold(&self) -> bool {
+        let marks = |change: &Change| match change {
+            Change::PutMeta(MetaKey::Trash, it) => {
+                read_meta(it).is_ok_and(|it| Trash::is_held(&it))
+            }
+            _ => false,
+        };
+        Edit::decode(&self.body).is_ok_and(|edit| edit.changes.iter().any(marks))
     }
 }
 

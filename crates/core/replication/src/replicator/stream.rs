@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use emberfs_types::{
-    Epoch, Index, InodeId, Instant, Journal, NodeId, Position, RECORD_MAX, VolumeId,
+    Epoch, Index, InodeId, Instant, Journal, NodeId, Position, RECORD_MAX, Record, VolumeId,
 };
 
 use super::Replicator;
@@ -70,6 +70,14 @@ impl<J: Journal> Replicator<J> {
         assert!(body.len() <= RECORD_MAX, "a record of {} bytes", body.len());
         let copy = self.copies.mark_dirty(volume).filter(|copy| copy.serving().is_some());
         copy.expect("only a serving primary appends").append(&mut self.cx, body, deferral)
+    }
+
+    /// The records of this node's copy that its shared area lacks. Some may never be committed.
+    pub fn undigested(&self, volume: VolumeId) -> impl Iterator<Item = Record> {
+        self.copies.all.get(&volume).into_iter().flat_map(|copy| {
+            let last = copy.log.last().index;
+            copy.log.batch(copy.area.digested.clamp(copy.log.base().index, last), last, u64::MAX)
+        })
     }
 
     /// Until when this node may answer from its own state, by its own clock.

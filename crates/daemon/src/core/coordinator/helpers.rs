@@ -17,6 +17,7 @@ use emberfs_types::NodeId;
 use rustix::event::{Timespec, poll};
 
 use super::Notice;
+use super::hold_marks::HoldMarks;
 use crate::Error;
 use crate::admin_socket::{Progress, Server};
 use crate::core::mailbox::Mailbox;
@@ -65,6 +66,7 @@ impl Responder {
         has_repository: bool,
     ) -> io::Result<Self> {
         let (queries, waiting) = mpsc::sync_channel::<(Query, _, _, _)>(QUERIES_MAX);
+        let hold_marks = HoldMarks::start(store.clone())?;
         thread::Builder::new().name("queries".into()).spawn(move || {
             for (query, silent_peers, map_answers, barred) in waiting {
                 let (map_answers, barred) = (Some(map_answers), Some(barred));
@@ -78,6 +80,7 @@ impl Responder {
                         map_answers,
                         barred,
                         has_repository: Some(has_repository),
+                        hold_marks: hold_marks.of(&status.engine),
                         ..Summary::from(&*status)
                     })
                     && let Ok(summary) = serde_json::to_vec(&summary)

@@ -6,6 +6,7 @@
 mod admin;
 mod fleet;
 mod helpers;
+mod hold_marks;
 mod keys;
 mod liveness;
 mod map_cache;
