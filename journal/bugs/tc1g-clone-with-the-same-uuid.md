@@ -26,8 +26,8 @@ We have not measured the return of a whole site. A clone of a running machine wi
 ## Attack
 
 An independent check gave each reboot another `boot_id`, which no test had done. The cost is greater than we had argued: release 0.6 needed only a read, and only on the rebooted node.
-Now the node stays out while etcd is full, and a primary that cannot reach etcd ignores it. Two such reboots stopped a volume that release 0.6 kept serving. That is open as DA2.
-A peer cannot believe a new server without the map, since a clone would say the same. And going back to the old id would trade the outage for a loss.
+Now the node stays out while etcd is full, and a primary that cannot reach etcd ignores it. Two such reboots stopped a volume that release 0.6 kept serving. That is [DA2](da2-reboot-is-unheard.md).
+Going back to the old id would trade the outage for a loss.
 
 A node that returned at once was served after 2.8 s, where release 0.6 took 0.6 s. After a power cut of all three it was 6.3 s, and 3.3 s before.
 In two of six runs of random faults, calls also failed just after the cluster was healthy again. The one run with logs gave `EIO` for 2 s after an election, and had lost nothing (DA5).

@@ -217,8 +217,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     }
 
     /// See [`emberfs_replication::Replicator::set_server`].
-    pub fn set_server(&mut self, node: NodeId, server: emberfs_types::ServerId) {
-        self.replicator.set_server(node, server);
+    pub fn set_server(&mut self, node: NodeId, tenure: emberfs_types::Tenure) {
+        self.replicator.set_server(node, tenure);
     }
 
     /// See [`emberfs_replication::Replicator::set_barred`].

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use emberfs_types::{
     Chunk, Epoch, EpochId, ExportId, Incarnation, Index, InodeId, Instant, LeaseTerm, Membership,
     MembershipVersion, NodeId, Patch, Position, Record, ResumePoint, SpaceLevel, StoredPositions,
-    VolumeId, Wanted,
+    Tenure, VolumeId, Wanted,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -39,6 +39,8 @@ impl Message {
                 | Body::Overslept
                 | Body::Journal(_)
                 | Body::Reminder(_)
+                | Body::AskTenure
+                | Body::Tenure(_)
         )
     }
 
@@ -81,6 +83,10 @@ pub(crate) enum Body {
     Journal(JournalReport),
     /// The receiver's node has reported more than that before. Since version 6.
     Reminder(Testimony),
+    /// The sender has another server for the receiver's node. Since version 6.
+    AskTenure,
+    /// The sender has read this tenure of its own in the map. Since version 6.
+    Tenure(Tenure),
 }
 
 impl Body {

@@ -215,6 +215,9 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) {
         if self.concerns_other_server(node, &request, env) {
+            if let Request::Open { attempt: (sender, _), .. } = request {
+                env.replicator.ask_for_tenure(node, sender);
+            }
             return;
         }
         let now = env.shared.now;

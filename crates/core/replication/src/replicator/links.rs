@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use emberfs_types::{
-    Incarnation, Instant, Journal, LeaseTerm, MapRequest, NodeId, ServerId, SpaceLevel, VolumeId,
+    Incarnation, Instant, Journal, LeaseTerm, MapRequest, NodeId, SpaceLevel, VolumeId,
 };
 
 use super::Replicator;
@@ -24,10 +24,13 @@ impl<J: Journal> Replicator<J> {
             return;
         }
         let cx: &mut Cx<'_> = &mut self.cx;
-        if let Body::Journal(report) = message.body {
-            return cx.handle_journal_report(from, message.from, report);
-        } else if !self.is_named(from, message.from) {
-            return;
+        match message.body {
+            Body::Journal(report) => return cx.handle_journal_report(from, message.from, report),
+            Body::AskTenure => return self.tell_tenure(from, message.from),
+            Body::Tenure(tenure) => return self.set_server(from, tenure),
+            _ if self.is_named(from, message.from) => {}
+            _ if message.is_heartbeat() => return self.ask_for_tenure(from, message.from),
+            _ => return,
         }
         let link = self.cx.links.entry(from).or_default();
         let is_for_me = message.to == Some(self.cx.config.incarnation);
@@ -74,7 +77,9 @@ impl<J: Journal> Replicator<J> {
                 self.advance_all();
             }
             Body::Overslept => self.sweep.extend(self.cx.now),
-            Body::Journal(_) => unreachable!("it is taken from any incarnation"),
+            Body::Journal(_) | Body::AskTenure | Body::Tenure(_) => {
+                unreachable!("it is taken from any incarnation")
+            }
             Body::Reminder(testimony) => Cx::handle_reminder(&self.cx, testimony),
             Body::Stopping => {
                 if !std::mem::replace(&mut self.cx.links.entry(from).or_default().is_stopping, true)
@@ -96,7 +101,7 @@ impl<J: Journal> Replicator<J> {
     }
 
     /// Forgets all that a peer's last incarnation has said.
-    fn reset_link(&mut self, peer: NodeId, incarnation: Option<Incarnation>) {
+    pub(super) fn reset_link(&mut self, peer: NodeId, incarnation: Option<Incarnation>) {
         let (met, link) = (self.cx.now, self.cx.links.entry(peer).or_default());
         let (history, testimony) = (std::mem::take(&mut link.history), link.testimony);
         *link = Link { incarnation, history, testimony, met, is_urgent: true, ..Link::default() };
@@ -104,25 +109,6 @@ impl<J: Journal> Replicator<J> {
             copy.handle_restart(&mut self.cx, peer);
         }
         self.advance_all();
-    }
-
-    /// Names the server that the map has for a node. No other counts as that node from now on (R13).
-    pub fn set_server(&mut self, node: NodeId, server: ServerId) {
-        self.cx.servers.insert(node, server);
-        let met = self.cx.links.get(&node).and_then(|link| link.incarnation);
-        if met.is_some_and(|it| it.server() != server) {
-            self.reset_link(node, None);
-        }
-    }
-
-    /// Whether the map names this incarnation's server, or none.
-    pub fn is_named(&self, node: NodeId, incarnation: Incarnation) -> bool {
-        self.cx.servers.get(&node).is_none_or(|&it| it == incarnation.server())
-    }
-
-    /// The server that the map names, if any.
-    pub fn named_server(&self, node: NodeId) -> Option<ServerId> {
-        self.cx.servers.get(&node).copied()
     }
 
     /// The term that suits this node's peers, if the cluster's is `term`. It is never longer.

@@ -5,6 +5,7 @@ mod admin;
 mod events;
 mod links;
 mod stream;
+mod tenures;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

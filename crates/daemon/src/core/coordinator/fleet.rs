@@ -99,11 +99,10 @@ impl Coordinator {
         self.report_unheard();
         let term = LeaseTerm::of_cluster(self.members.by_node.values());
         let given_up = self.members.given_up();
-        let servers: Vec<_> =
-            members.iter().filter_map(|it| Some((it.node, it.tenure?.server))).collect();
+        let servers: Vec<_> = members.iter().filter_map(|it| Some((it.node, it.tenure?))).collect();
         self.common.mailboxes.tell_all(move |shard| {
-            for &(node, server) in &servers {
-                shard.engine().set_server(node, server);
+            for &(node, tenure) in &servers {
+                shard.engine().set_server(node, tenure);
             }
             shard.engine().set_lease_term(term);
             shard.engine().set_barred(given_up.clone());

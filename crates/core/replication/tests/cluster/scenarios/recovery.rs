@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use emberfs_replication::WaitingFor;
 use emberfs_types::{
-    Epoch, Index, Journal, JournalEntry, LEASE_TERM, NodeId, Position, Record, StoreJob, VolumeId,
+    Epoch, Index, Journal, JournalEntry, LEASE_TERM, NodeId, Position, Record, StoreJob, Tenure,
+    VolumeId,
 };
 
 use super::{V, expect_identical_copies, expect_primary, running, status};
@@ -584,13 +585,29 @@ fn a_copy_on_another_server_than_the_map_names_confirms_nothing() {
     let mut world = running();
     world.crash(C);
     let server = world.node(B).incarnation.server();
-    world.act(A, |core, _| core.set_server(B, server.next()));
+    world.act(A, |core, _| core.set_server(B, Tenure { generation: 1, server: server.next() }));
     world.run(ms(100));
     let committed = status(&world, A).committed;
     world.run(ms(10_000));
     assert_eq!(status(&world, A).committed, committed);
-    world.act(A, |core, _| core.set_server(B, server));
+    world.act(A, |core, _| core.set_server(B, Tenure { generation: 2, server }));
     expect_primary(&mut world, &[A, B], ms(2000));
+}
+
+#[test]
+fn a_primary_without_the_map_believes_a_peers_tenure_only_if_that_is_later() {
+    let mut world = running();
+    world.crash(C);
+    world.map_cuts.insert(A);
+    let server = world.node(B).incarnation.server();
+    world.act(A, |core, _| core.set_server(B, Tenure { generation: 2, server: server.next() }));
+    for (generation, counts) in [(1, false), (3, crate::VERSION >= emberfs_types::Version::V6)] {
+        world.act(B, |core, _| core.set_server(B, Tenure { generation, server }));
+        world.run(ms(100));
+        let committed = status(&world, A).committed;
+        world.run(ms(1000));
+        assert_eq!(status(&world, A).committed > committed, counts);
+    }
 }
 
 #[test]
