@@ -230,6 +230,10 @@ impl<L: RecoveryTable> Writers<L> {
         self.locks.files.contains_key(&(dir, name.clone(), process))
     }
 
+    pub fn holds_any_lock_file(&self, process: ProcessId) -> bool {
+        self.locks.files.keys().any(|it| it.2 == process)
+    }
+
     /// Whether the caller holds a lock file other than the file that its call concerns.
     pub fn is_under_lock_file(&self, call: &Call) -> bool {
         let is_callers = |it: &(&(_, _, ProcessId), _)| it.0.2 == call.caller.process;

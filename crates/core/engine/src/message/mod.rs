@@ -197,6 +197,7 @@ pub(crate) struct CallRequest {
     pub repeated: bool,
     /// The call makes a lock file whose maker its node will fence, or is that maker's removal of it.
     /// Or it asks for a lock, and its process holds one already in any volume.
+    /// Or, since version 6, it is a write by the holder of a lock file.
     /// [`wire`] sends this beside the call.
     #[serde(skip)]
     pub is_by_holder: bool,

@@ -6,12 +6,15 @@
 //! A logged or leased write has already returned success, so it is never refused. Instead a volume
 //! that is near its quota gives out neither the permit to log nor write leases, and every write then
 //! waits for the primary's answer.
+//!
+//! Dovecot must write to its own files in order to delete mail, and does so under a lock file. So the
+//! holder of one may write into a [`Reserve`] beyond the quota.
 
 use std::time::Duration;
 
 use emberfs_fs::Miss;
 use emberfs_types::{
-    Change, Edit, Errno, InodeId, Instant, Journal, MetaKey, SharedArea, Usage, VolumeSpace,
+    Change, Edit, Errno, InodeId, Instant, Journal, MetaKey, Op, SharedArea, Usage, VolumeSpace,
 };
 
 use super::execute::Outcome;
@@ -29,7 +32,40 @@ const CLOSE_WAIT: Duration = Duration::from_secs(1);
 /// For this long after a refusal, a change waits only if the removed files that nobody has open make room for it.
 const REFUSAL_LASTS: Duration = Duration::from_secs(2);
 
+/// The reserve is a hundredth of the quota, and at least this many bytes.
+const RESERVE_MIN: u64 = 1 << 20;
+
+/// The room beyond a quota of bytes. It begins at the quota, or at the least usage since the quota was set or this
+/// primary began, if that is more. So a volume that is far over its quota has it too.
+#[derive(Default)]
+pub(super) struct Reserve {
+    limit: Option<u64>,
+    start: u64,
+}
+
+impl Reserve {
+    fn follow(&mut self, VolumeSpace { used, quota }: VolumeSpace) {
+        let start = used.bytes.max(quota.bytes.unwrap_or_default());
+        self.start = if self.limit == quota.bytes { self.start.min(start) } else { start };
+        self.limit = quota.bytes;
+    }
+
+    fn allows(&self, bytes: u64) -> bool {
+        let size = |limit| RESERVE_MIN.max(limit / 100);
+        self.limit.is_some_and(|limit| bytes <= self.start.saturating_add(size(limit)))
+    }
+}
+
 impl Primary {
+    /// Whether a change may raise the usage to `after`, whatever the quota is. This must see every change.
+    pub(super) fn may_pass_quota(&mut self, Job { request, .. }: &Job, after: Usage) -> bool {
+        self.reserve.follow(self.space());
+        request.returned
+            || (request.is_by_holder
+                && matches!(request.op, Op::Write(_))
+                && self.reserve.allows(after.bytes))
+    }
+
     pub fn space(&self) -> VolumeSpace {
         self.fs.space()
     }
