@@ -134,6 +134,7 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<(Core, Instant)
     };
     let (mut parts, kept_until, link) =
         restart::refusing_late_calls(config, device.as_fd(), since, prepare)?;
+    restart::report_refused_closes(&config.runtime_dir(), &mut parts.engines);
     if now() >= kept_until {
         parts.engines.iter_mut().for_each(Engine::end_kept_sessions);
     }

@@ -11,8 +11,8 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use emberfs_admin::Config;
-use emberfs_engine::KeptSession;
-use emberfs_fuse::{DeviceError, Features, Outage};
+use emberfs_engine::{HostEvent, KeptSession};
+use emberfs_fuse::{DeviceError, Features, Outage, RefusedClose};
 use emberfs_host::Processes;
 use emberfs_shm::now;
 use emberfs_types::{CALL_DEADLINE, Instant, LATE, LEASE_TERM, ShardId, WAIT_MAX};
@@ -20,6 +20,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::{Span, warn};
 
 use crate::Error;
+use crate::core::Engine;
 
 /// The file in the runtime directory that holds the time, in nanoseconds since boot.
 const RECORD: &str = "waiting-since";
@@ -95,6 +96,19 @@ pub fn refusing_late_calls<T>(
         drop(starting);
         refusing.join().expect("a panic ends the daemon").and(outcome)
     })
+}
+
+/// Tells new engines who has closed the files of their lost locks meanwhile.
+pub fn report_refused_closes(runtime_dir: &Path, engines: &mut [Engine]) {
+    RefusedClose::take_all(runtime_dir, |closes| {
+        for engine in engines {
+            let unknown = |handle| RefusedClose { process: Processes::UNKNOWN, handle, at: now() };
+            let of_any_lock = || engine.lost_locks().map(|it| unknown(it.handle)).collect();
+            for RefusedClose { process, handle, at } in closes.clone().unwrap_or_else(of_any_lock) {
+                engine.handle_host(HostEvent::RefusedClose(process, handle, at));
+            }
+        }
+    });
 }
 
 /// A file in the runtime directory, with the sessions that the last daemon has handed on, and until

@@ -6,6 +6,7 @@
 `shortage`: the daemon has no free descriptor when the worker makes its first call.
 `forged`: a stranger takes the worker's id for its own mark, and makes a call from 63 processes further down.
 `restricted`: the node lacks CAP_DAC_OVERRIDE and CAP_SYS_RESOURCE. The holder is a user's shell, and the worker an orphan under `setsid`.
+`restricted-session`: the same without `setsid`. The orphan is in the session of the process that adopts it.
 
 Right: the worker's write fails, and the next holder's data stays. The control has a cut, and leaves out what the variant adds.
 """
@@ -52,13 +53,13 @@ def step(order, answer):
 def case():
     cluster, variant = rig.Dev(), rig.VARIANT
     trigger = None if rig.CONTROL else variant
-    if trigger == "restricted":
+    if trigger and trigger.startswith("restricted"):
         dropped = [ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, it, 0, 0, 0) for it in (CAP_DAC_OVERRIDE, CAP_SYS_RESOURCE)]
         rig.need(not any(dropped), "cannot drop a capability")
     cluster.allow_reloads(1)
     cluster.volume("v", primary=2, replicas="1,3")
     near, far, rival = cluster.mount(1) + "/v", cluster.mount(2) + "/v", rig.Process()
-    how = "flock" if variant in ("stop", "restricted") else "lockf"
+    how = "flock" if variant.startswith(("stop", "restricted")) else "lockf"
 
     def take_lock():
         return not rig.failed(rival.ask(f"fcntl.{how}(os.open('{far}/lock', os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)"))
@@ -68,10 +69,11 @@ def case():
     command = [sys.executable, "-c", HOLDER, near, work, "yes" * (trigger == "reaper")]
     if variant == "stop":
         command = ["bash", "-c", SHELL, "holder", near, work]
-    elif variant == "restricted":
+    elif variant.startswith("restricted"):
         os.chmod(".", 0o777), os.umask(0)
         user = ["setpriv", "--reuid=5000", "--regid=5000", "--clear-groups"]
-        command = [*user, "bash", "-c", SHELL.replace("(sh", "(setsid sh"), "holder", near, work]
+        shell = SHELL.replace("(sh", "(setsid sh") if variant == "restricted" else SHELL
+        command = [*user, "bash", "-c", shell, "holder", near, work]
     command = ["unshare", "-pf", "--mount-proc"] * (variant == "reaper") + command
     holder = subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL)
     rig.until("the worker", Path("pid").exists)

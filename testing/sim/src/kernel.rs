@@ -15,7 +15,7 @@ use emberfs_types::{
 use crate::daemon::Engine;
 use crate::event_queue::Time;
 use crate::killings::Dying;
-use crate::programs::{SharedTable, is_program};
+use crate::programs::{SharedTable, flush, is_program};
 use crate::world::{Event, World};
 use crate::{Failure, Path};
 
@@ -71,6 +71,8 @@ impl Unanswered {
 #[derive(Default)]
 pub struct Kernel {
     pub notices: BTreeMap<ShardId, Notices>,
+    /// The closes that the supervisor has failed, for the next daemon.
+    pub refused_closes: Vec<(ProcessId, Handle, Instant)>,
     /// How often the clock has stopped.
     pub pauses: u32,
     /// The processes that log.
@@ -309,6 +311,12 @@ impl World {
         let unanswered = self.machine(node).kernel.unanswered.iter();
         let late = unanswered.filter(|(_, it)| it.is_awaited() && now >= it.since + OUTAGE);
         for id in late.map(|(&id, _)| id).collect::<Vec<_>>() {
+            let machine = self.machine_mut(node);
+            let Call { caller, handle, op, .. } = &machine.kernel.unanswered[&id].call;
+            let closed =
+                handle.filter(|_| is_program(caller.process) && *op == flush(caller.process));
+            let close = closed.map(|it| (caller.process, it, machine.clock.read(now)));
+            machine.kernel.refused_closes.extend(close);
             self.answer(node, id, Err(Errno::EIO));
         }
     }

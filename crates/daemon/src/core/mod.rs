@@ -62,7 +62,7 @@ use shard::Shard;
 use shard_pool::ShardPool;
 use worker::{Order, Resident, Worker};
 
-type Engine = emberfs_engine::Engine<FileJournal, emberfs_rocks::Reader, MappedRecoveryTable>;
+pub type Engine = emberfs_engine::Engine<FileJournal, emberfs_rocks::Reader, MappedRecoveryTable>;
 
 /// The components from which a [`Core`] is assembled.
 pub struct Parts {

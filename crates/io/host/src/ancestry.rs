@@ -4,11 +4,15 @@
 //! both at each `fork` and `exec`. Setting them for another user's process needs `CAP_SYS_RESOURCE`.
 //! The flag is kept in the two bits of `coredump_filter` that put DAX pages in a core dump.
 
+use std::sync::LazyLock;
 use std::{fs, io};
 
-use emberfs_types::descent::{Flag, Mark, Marks, Observed, Occasion, Parentage, Relative, Unknown};
+use emberfs_types::descent::{
+    Descent, Flag, Mark, Marks, Observed, Occasion, Parentage, Pedigree, Relative, Unknown,
+};
 use emberfs_types::{Instant, ProcessId};
 use rustix::process::{PidfdFlags, Resource, pidfd_open};
+use rustix::thread::{CapabilitySet, capabilities};
 
 use crate::proc_status::parent_pid;
 use crate::{observe, sys};
@@ -21,6 +25,12 @@ const PID_BITS: u32 = 22;
 /// Where the flag is in `coredump_filter`. A filter that has both bits is somebody's choice, and no flag.
 const MARKED: u32 = 1 << 7;
 const UNMARKED: u32 = 1 << 8;
+
+/// Whether another user's process can be given a mark or a flag.
+static CAN_MARK_ALL: LazyLock<bool> = LazyLock::new(|| {
+    let either = CapabilitySet::SYS_RESOURCE | CapabilitySet::DAC_OVERRIDE;
+    capabilities(None).is_ok_and(|it| it.effective.intersects(either))
+});
 
 fn no_such_process() -> io::Error {
     io::Error::from_raw_os_error(libc::ESRCH)
@@ -50,11 +60,22 @@ pub fn has_its_pid(process: ProcessId) -> Result<bool, Unknown> {
 pub fn parentage(process: ProcessId) -> Observed<Parentage> {
     let read = || {
         let own = relative(process, flag(process.pid)?)?;
-        let parentage = match parent_pid(process.pid)? {
+        let mut parentage = match parent_pid(process.pid)? {
             0 => Parentage::default(),
             // Only a flagged child needs its parent's marks at any cost.
             pid => own.parentage(&relative(owner(pid)?, own.marks.flag)?),
         };
+        // Without a head's marks, a process that has begun a session shows nothing of where it was born.
+        if parentage.descent == Descent::Direct && own.session == process.pid && !*CAN_MARK_ALL {
+            parentage.descent = Descent::Unclear;
+        }
+        // The limits of another user's process have not been read unless it has a flag.
+        if parentage.pedigree == Pedigree::NoHead
+            && marks(process.pid, Flag::Marked)?
+                != (Marks { flag: Flag::Marked, ..Marks::default() })
+        {
+            parentage.pedigree = Pedigree::Unknown;
+        }
         confirm(process).map(|()| parentage)
     };
     // If the parent ends meanwhile, the process has another by now.
@@ -181,8 +202,6 @@ pub fn newest_pid() -> Option<u32> {
 mod tests {
     use std::io::{BufRead, BufReader, Write};
     use std::process::{Command, Stdio};
-
-    use emberfs_types::descent::Descent;
 
     use super::*;
 

@@ -23,6 +23,7 @@ use crate::world::{Event, World};
 use acts::{Act, Habits, Target, Use};
 use oracle::Oracle;
 use system_calls::SystemCall;
+pub use system_calls::flush;
 use table::{PIDS, ProcessTable, Quirks};
 
 /// The patterns of the names of lock files.

@@ -55,6 +55,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 writers.closed(handle);
                 file.filter(|&it| !writers.is_open(it)).inspect(|&it| shared.logging.closed(it));
             }
+            HostEvent::RefusedClose(process, handle, at) => {
+                writers.note_refused_close(process, handle, at)
+            }
             HostEvent::SeenRefusal(refused) => writers.count_refused(refused),
             HostEvent::NoSleepers(head, started) => {
                 if let Some(route) = routes.get_mut(&head.file.volume) {

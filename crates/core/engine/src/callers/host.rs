@@ -69,6 +69,8 @@ pub enum HostEvent {
     Searched(Search, Vec<Sighting>),
     /// Nobody has this open file of an ended mount any more, which the kernel does not report.
     LastClose(Handle),
+    /// A process has closed a descriptor for this open file at this time, while no daemon ran.
+    RefusedClose(ProcessId, Handle, Instant),
     /// The call of an [`Output::CheckRefusal`](crate::Output::CheckRefusal) was the program's own.
     SeenRefusal(RefusedRead),
     /// The answer to [`Output::FindSleepers`](crate::Output::FindSleepers). The change then need not keep an older

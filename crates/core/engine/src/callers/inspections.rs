@@ -269,7 +269,9 @@ impl Callers {
             return false;
         }
         let mut has_lost = false;
-        if shared.is_some() && process.pid != 0 {
+        if shared.is_some() && process.pid == 0 {
+            self.note_untraced(id, now);
+        } else if shared.is_some() {
             let may_have_lent = lost.is_some() && (is_opener || host.is_exiting(process));
             let table = &mut *self.write();
             table.add_head(id, process, host);

@@ -38,6 +38,11 @@ impl StoredHeads {
         self.last_taken = now.max(Instant(self.last_taken.0 + 1));
         self.last_taken
     }
+
+    /// Whether a lock has just been dated, and so is no earlier daemon's.
+    pub fn has_dated(&self, taken: Instant) -> bool {
+        taken == self.last_taken && taken > Instant::default()
+    }
 }
 
 impl<L: RecoveryTable> Writers<L> {
@@ -77,8 +82,8 @@ impl<L: RecoveryTable> Writers<L> {
             self.store_heads(volume, locker);
         } else if let Some(head) = head {
             self.put_head(volume, locker.taken, head);
-            self.store_if_untraced(volume, locker);
         }
+        self.store_if_untraced(volume, locker);
     }
 
     pub(super) fn store_if_untraced(&mut self, volume: VolumeId, locker: Locker) {

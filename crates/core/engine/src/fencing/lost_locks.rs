@@ -169,6 +169,20 @@ impl<L: RecoveryTable> Writers<L> {
         }
     }
 
+    /// Takes a close that no daemon has served. Recovery has already allowed for the taker's and the opener's.
+    pub fn note_refused_close(&mut self, process: ProcessId, handle: Handle, at: Instant) {
+        let is_opener = self.opener(handle) == Some(process) && process.pid != 0;
+        let Some(file) = self.handles.file(handle).filter(|_| !is_opener) else { return };
+        let is_shared = |it: &Locker| it.handle == Some(handle) && it.process != Some(process);
+        for locker in self.lost.on(file).filter(is_shared).collect::<Vec<_>>() {
+            self.asks.extend((process.pid != 0).then_some(Output::Watch(process)));
+            if self.callers.note_close(locker.family, process, false, at) {
+                self.store_loser(process, file.volume);
+            }
+            self.store_head(file.volume, locker, process);
+        }
+    }
+
     /// Learns that the lost locks of `owner` were a process's own.
     pub(super) fn unshare_lost_locks(&self, process: ProcessId, owner: LockOwner) {
         for (locker, _) in self.lost.by_file.values() {

@@ -2,13 +2,15 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use emberfs_engine::HostEvent;
+use emberfs_types::descent::Pedigree;
 use emberfs_types::{Errno, Instant, LockMode, LockOwner, Op, Version};
 
 use crate::exits::run_both;
 use crate::families::{
     Fault, Kind, SECOND, begin_close, check, close, is_fenced, lose_locks, set, take,
 };
-use crate::rig::{D, Open, Rig, write};
+use crate::rig::{D, Open, Rig, process, write};
 
 /// Starts a process whose parent has exited, and that the node has never heard of.
 fn orphan_of(rig: &mut Rig, ancestor: Open) -> Open {
@@ -227,7 +229,30 @@ fn a_server_that_is_older_than_its_parents_many_locks_does_not_stop_with_them() 
     assert_eq!(works, [true, true, false, false, false]);
 }
 
-/// `TL3v`.
+/// `TL3v`. A closer that could not be identified has pid 0.
+#[test]
+fn the_child_of_a_sharer_whose_close_the_supervisor_has_failed_is_fenced() {
+    for is_identified in [true, false] {
+        let rig = &mut Rig::new();
+        let (taker, receiver, shell) = (rig.create(D), rig.create(D), rig.create(D));
+        let elder = rig.fork(receiver);
+        take(rig, taker, Kind::Flock);
+        let [child, stranger] = [receiver, shell].map(|it| rig.fork(it));
+        rig.stall_daemons(8 * SECOND);
+        let closed = rig.now();
+        rig.crash(D);
+        for Open { pid, .. } in [receiver, child] {
+            let closer = process(if is_identified { pid } else { 0 });
+            rig.tell_of(D, HostEvent::RefusedClose(closer, taker.handle, closed));
+        }
+        rig.run(3 * SECOND);
+        let later = rig.fork(receiver);
+        let fenced = [child, stranger, elder, later].map(|it| is_fenced(rig, it));
+        assert_eq!(fenced, [true, !is_identified, false, false]);
+    }
+}
+
+/// `TL3v`, after the end of a mount.
 #[test]
 #[should_panic(expected = "a member has escaped")]
 fn known_bug_the_child_of_a_sharer_that_no_daemon_has_seen_is_not_fenced() {
@@ -244,13 +269,35 @@ fn known_bug_the_child_of_a_sharer_that_no_daemon_has_seen_is_not_fenced() {
 
 /// `FB1`.
 #[test]
+fn an_orphan_whose_marks_show_that_it_descends_from_no_head_of_a_lock_is_no_member() {
+    for searches in [false, true] {
+        let rig = &mut Rig::new();
+        let (holder, shell) = (rig.create(D), rig.create(D));
+        take(rig, holder, Kind::Flock);
+        let only = |it: Open| Pedigree::OneHead(process(it.pid));
+        let servers = [Pedigree::NoHead, only(shell), only(holder), Pedigree::Unknown].map(|it| {
+            let server = orphan_of(rig, shell);
+            rig.kernel.pedigrees.lock().unwrap().insert(server.pid, it);
+            server
+        });
+        rig.searches = searches;
+        lose_locks(rig, Fault::Cut);
+        rig.run(10 * SECOND);
+        let workers = servers.map(|it| rig.fork(it));
+        assert_eq!(workers.map(|it| is_fenced(rig, it)), [false, false, true, true]);
+    }
+}
+
+/// `FB1`, for a lock of an earlier daemon.
+#[test]
 #[should_panic(expected = "a new worker is fenced")]
 fn known_bug_an_orphaned_server_stops_for_as_long_as_a_stranger_keeps_a_lost_lock() {
     let rig = &mut Rig::new();
     let (holder, shell) = (rig.create(D), rig.create(D));
     take(rig, holder, Kind::Flock);
     let server = orphan_of(rig, shell);
-    lose_locks(rig, Fault::Cut);
+    rig.kernel.pedigrees.lock().unwrap().insert(server.pid, Pedigree::NoHead);
+    lose_locks(rig, Fault::Crash);
     rig.run(10 * SECOND);
     let worker = rig.fork(server);
     assert!(!is_fenced(rig, worker), "a new worker is fenced");
