@@ -547,6 +547,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [BU10, SY8, SY3b. A command that destroys could miss a hold](bugs/bu10-sy8-missed-holds.md)
 - [KN6. `prune` on a machine without a node ignored the repository's owner](bugs/kn6-prune-without-a-node.md)
 - [KN7. A rename or a full disk defeated a hold](bugs/kn7-renamed-holds.md)
+- [HA3. A held volume without a primary could be removed](bugs/ha3-held-volume-without-a-primary.md)
 - [HA1. This release ignored a hold that 0.6 had added again](bugs/ha1-hold-added-again-by-0-6.md)
 - [HA2. Under a hold, full disks stayed full](bugs/ha2-hold-on-full-disks.md)
 - [KN9. Two commands left out mail and succeeded](bugs/kn9-mail-left-out.md)
@@ -910,6 +911,10 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [CT2. A stream's buffer was lost with status 0](bugs/ct2-stream-outlives-its-mount.md)
 - [CT3. A container's first process was not killed](bugs/ct3-first-process-is-not-killed.md)
 - [DA1. A rollback and a second upgrade cost a sound node its marks](bugs/da1-false-alarm-after-a-rollback.md)
+- [DA2. A peer that could not reach etcd ignored a rebooted node](bugs/da2-reboot-is-unheard.md)
+- [DA4. Before `finalize`, a reverted server votes without its check](bugs/da4-vote-without-the-map.md)
+- [FB1, FB2. Too many orphans were members of a lock's family, and on some nodes too few](bugs/fb1-fb2-orphans.md)
+- [TL3v. A close that the supervisor failed left no trace of a lock's sharer](bugs/tl3v-refused-closes.md)
 - [DK1. An image that booted an earlier release wiped its watermark](bugs/dk1-old-release-wipes-the-watermark.md)
 - [DK3. Without room for a second journal, a node never came back](bugs/dk3-no-room-for-a-second-journal.md)
 - [DK4. Four new journals hid a rollback](bugs/dk4-forgotten-journal.md)

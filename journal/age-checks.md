@@ -25,7 +25,7 @@ The position is taken before the watermark is read, and the raise is a compare-a
 
 An early check could be stale in one way. The snapshot is taken during a takeover whose claim never lands, and after the revert that takeover goes on. The check is therefore dropped when the primary returns.
 
-A voter did not need etcd before, and takeovers beside a partial cut rely on that. So a copy that has no answer after 200 ms asks its peers to read for it. Release 0.6 cannot, so before version 6 a failed read lets the copy vote.
+A voter did not need etcd before, and takeovers beside a partial cut rely on that. So a copy that has no answer after 200 ms asks its peers to read for it. Release 0.6 cannot, so before version 6 a failed read lets the copy vote ([DA4](bugs/da4-vote-without-the-map.md)).
 We also thought of having the candidate read every voter's watermark. That needs version 6 for any protection, and a second path for a claim that is made for another copy.
 
 A primary and its replica that go back to the same moment hold no election. Only a read for each call could stop them at once. They are checked when their watch resumes, every 10 s, and by their peers.
@@ -71,3 +71,16 @@ The replication tests draw the reads of watermarks from a second generator, whic
 With one generator the random tests pass, and one of two scenarios fails, depending on how the draws are made. Each waits for less time than the fake shared area may take over a job and its report.
 `a_replica_that_digests_nothing…` fails for 16 of 40 seeds, and `an_unfinished_thin_copy_that_restarts…` for 3. The same seeds fail without the age check, and all 40 pass once the scenario waits for its condition.
 So any change that shifts the draws may fail those two, and they should then be made to wait in that way.
+
+## Why DA3 has no fix
+
+Take a primary and its replica at the moment of the snapshot, with etcd and the third copy out of reach. They must go on confirming writes, since neither is on the path of a call.
+After the revert they have the same memory, disks and clocks, and get the same messages until a third machine answers. So they do the same, and confirm writes. No rule can tell the two runs apart.
+
+A fix must therefore give up that promise, and put a third machine in every call. These would only shorten the window, and were not built:
+
+| option | what remains |
+| --- | --- |
+| A check for each renewal of the lease | The rest of that lease, and a volume would stop with etcd. |
+| A check every second | That second, for 1,200 more reads a second in a large fleet. |
+| The hypervisor's generation id | Linux reports a change of it by an event, which the first calls can precede. Not every hypervisor has one, and we could not test it. |
