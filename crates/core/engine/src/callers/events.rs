@@ -56,7 +56,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 file.filter(|&it| !writers.is_open(it)).inspect(|&it| shared.logging.closed(it));
             }
             HostEvent::RefusedClose(process, handle, at) => {
-                writers.note_refused_close(process, handle, at)
+                writers.note_refused_close(process, handle, at);
             }
             HostEvent::SeenRefusal(refused) => writers.count_refused(refused),
             HostEvent::NoSleepers(head, started) => {

@@ -239,11 +239,11 @@ fn the_child_of_a_sharer_whose_close_the_supervisor_has_failed_is_fenced() {
         take(rig, taker, Kind::Flock);
         let [child, stranger] = [receiver, shell].map(|it| rig.fork(it));
         rig.stall_daemons(8 * SECOND);
-        let closed = rig.now();
+        let at = rig.now();
         rig.crash(D);
         for Open { pid, .. } in [receiver, child] {
             let closer = process(if is_identified { pid } else { 0 });
-            rig.tell_of(D, HostEvent::RefusedClose(closer, taker.handle, closed));
+            rig.tell_of(D, HostEvent::RefusedClose(closer, taker.handle, at));
         }
         rig.run(3 * SECOND);
         let later = rig.fork(receiver);
