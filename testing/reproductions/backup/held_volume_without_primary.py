@@ -5,6 +5,9 @@ Right (docs/backup.md): `volume remove --destroy-files` refuses, since the third
 In the control no disk is lost.
 """
 
+import os
+import select
+
 import rig
 from plant import REPO, Plant, deliver, say
 from rig import must
@@ -17,7 +20,10 @@ def case() -> tuple[bool, str]:
     must(f"mkdir {volume}/ada && emberfs backup run {volume} {REPO} && emberfs hold add {volume}/ada {REPO}")
     deliver(f"{volume}/ada", 1)
     if not rig.CONTROL:
+        daemons = [os.pidfd_open(cluster.daemon(node)) for node in (3, 4, 5)]
         cluster.kill(3, 4, 5)
+        # Each has the lock of its directory until it has ended.
+        rig.until("the daemons to end", lambda: select.select(daemons, [], [], 0)[0] == daemons)
         cluster.wipe(4, 5)
         cluster.start(3, 4, 5)
         rig.until("the nodes", lambda: "5 up" in rig.run(f"emberfs status --cluster {cluster.mount(1)}")[1])
