@@ -886,6 +886,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [Y22. A reload beside an unreachable primary fails calls on sound volumes](bugs/y22-reload-fails-sound-volumes.md)
 - [J15. Calls failed early when a second fault followed a first](bugs/j15-early-errors-at-a-second-fault.md)
 - [NC3. Volumes stopped if a link dropped only large packets](bugs/nc3-only-large-packets-are-lost.md)
+- [RD7. A server failed calls for up to 10 s after its link had recovered](bugs/rd7-a-dropped-greeting-hangs.md)
 - [NC4. At a round trip of 500 ms, nodes could not connect](bugs/nc4-crossed-dials-on-a-slow-network.md)
 - [NC7. Many large reads overflowed a link's queue](bugs/nc7-reads-overflow-the-link.md)
 - [TC5, TC6 and TC8. An aborted change, a distant takeover, and a late freeze](bugs/tc5-tc6-tc8-limits-of-the-deadline.md)

@@ -24,7 +24,7 @@ every packet there with nftables. One run each:
 | 7 s | over 4 s, when the run ended | under 0.1 s |
 
 With a lease of 4.5 s, the defaults would turn a partition of 3.5 s into a takeover. We set
-`TCP_USER_TIMEOUT` to 300 ms, so a connection that only retransmits is ended. A lost SYN is repeated
+`TCP_USER_TIMEOUT` to 300 ms, so a connection that only retransmits is ended ([now 1 s](bugs/rd7-a-dropped-greeting-hangs.md)). A lost SYN is repeated
 only after a second, so a new dial starts every 100 ms *beside* those still waiting, and the first
 to connect wins. Cancelling the old dial instead would be simpler, but could never connect over a
 path whose round trip is longer than the interval.

@@ -17,8 +17,11 @@ use crate::tls::Session;
 
 /// TCP doubles its wait with every lost retransmission, so a link that was cut for seconds would
 /// stay dead for seconds after it healed. We end a connection that has retransmitted for this
-/// long, and dial anew at a steady pace.
-const UNACKNOWLEDGED_MAX: Duration = Duration::from_millis(300);
+/// long, and dial anew at a steady pace. It allows five tries, since a lossy or crowded link that
+/// loses a connection is slow to open another.
+const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(1);
+/// How often TCP asks whether the other end still has a connection whose hello we await. It takes whole seconds.
+const KEEPALIVE: Duration = Duration::from_secs(1);
 /// The most that one write encrypts, so that a bulk transfer does not hold up the caller's turn.
 const WRITE_MAX: usize = 256 << 10;
 
@@ -104,11 +107,23 @@ impl Stream {
         self.socket.set_nonblocking(true)?;
         self.socket.set_nodelay(true)?;
         sockopt::set_tcp_user_timeout(&self.socket, UNACKNOWLEDGED_MAX.as_millis() as u32)?;
+        // While only a few packets are in flight, the wait between tries does not double.
+        _ = sockopt::set_tcp_thin_linear_timeouts(&self.socket, true);
         self.tls = tls.map(|mut tls| {
             tls.set_buffer_limit(Some(WRITE_MAX));
             Session::new(tls)
         });
         Ok(())
+    }
+
+    /// Has TCP find out if the other end drops the connection and its reset is lost. That is needed
+    /// only in the greeting, when we have nothing to send that would show it.
+    pub fn keep_alive(&self, is_wanted: bool) -> io::Result<()> {
+        if is_wanted {
+            sockopt::set_tcp_keepidle(&self.socket, KEEPALIVE)?;
+            sockopt::set_tcp_keepintvl(&self.socket, KEEPALIVE)?;
+        }
+        Ok(sockopt::set_socket_keepalive(&self.socket, is_wanted)?)
     }
 
     /// Reads the socket once, and passes on the plain bytes that this yields.

@@ -115,6 +115,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         let tls = self.tls.as_ref().map(|tls| tls.dial(&self.identity.cluster, peer));
         let connection = self.connection(token);
         connection.stream.begin(tls.transpose()?)?;
+        connection.stream.keep_alive(true)?;
         connection.phase = Phase::Greeting(Vec::new());
         self.say_hello(token, peer, lane)
     }
@@ -186,7 +187,9 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             return Ok(());
         }
         let early = heard.split_off(HELLO_BYTES);
-        if !dialed {
+        if dialed {
+            self.connection(token).stream.keep_alive(false)?;
+        } else {
             self.install(token, peer, lane, now)?;
         }
         tracing::debug!(peer = peer.0, ?lane, "connected");
