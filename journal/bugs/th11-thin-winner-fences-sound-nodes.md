@@ -14,9 +14,17 @@ A thin copy with the longest log wins, ships its records and hands over. Its epo
 A release already says whether its primary ever served. If it did not, no call has passed anything, so the successor skips that epoch, and takes nobody for failed. No message changed.
 We did not go by the thin seat, since a copy that learns its membership from the map may not know of it.
 
+## The rest (TH11r)
+
+A thin copy now wins [only as a last resort](../thin-copies-in-elections.md). Its successor then did not know who had led before it, so the dead node's locks passed on a lease term late.
+If the thin copy died before its release, or two such epochs followed each other, leased writes were still refused and their writers fenced.
+
+So a copy that wins in a thin seat now tells the others at once that it will not serve in this epoch, which epoch its log ended in, and whose failure it follows. The next primary that serves skips all such epochs
+at the end of its log, and takes that node for failed. That costs one message in version 6, `Interims`. The last three tests of `scenarios/thin_elections.rs` show it. No test on real nodes times the lock.
+
 ## What remains
 
-A thin copy now wins [only as a last resort](../thin-copies-in-elections.md). Its successor then does not know who led before the thin copy, so the dead node's locks pass on a lease term later. If the thin copy dies before its release, or two such epochs follow each other, leased writes are still refused and their writers fenced.
+Nothing of that is stored. If the successor has restarted since it was told, or has never heard, it knows only what a release says.
 
 ## Test
 

@@ -27,8 +27,8 @@ pub(crate) struct Promotion {
     pub old_lease: Instant,
     /// Every earlier volume lease has run out in full, and every callback with it.
     pub has_lease_run_out: bool,
-    /// The primary of the epoch before is known never to have served.
-    pub follows_unserved: bool,
+    /// How many epochs just before this one are known to have served nobody.
+    pub unserved_epochs: u8,
 }
 
 impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {

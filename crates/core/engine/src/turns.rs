@@ -203,11 +203,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 planned,
                 old_lease,
                 has_lease_run_out,
-                follows_unserved,
+                unserved_epochs,
             } => {
                 tracing::info!(%volume, %epoch, previous = previous.map(|it| it.0), planned, "now the primary");
-                let failed_primary =
-                    previous.filter(|&it| !planned && !follows_unserved && it != node);
+                let failed_primary = previous.filter(|&it| !planned && it != node);
                 self.promote(
                     volume,
                     Promotion {
@@ -217,7 +216,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                         planned,
                         old_lease,
                         has_lease_run_out,
-                        follows_unserved,
+                        unserved_epochs,
                     },
                 );
             }

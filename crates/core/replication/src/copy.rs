@@ -20,6 +20,7 @@ use crate::context::Cx;
 use crate::digest::Area;
 use crate::election::early_release::EarlyRelease;
 use crate::election::heartbeat::Promise;
+use crate::election::interim::Interims;
 use crate::election::pre_vote::Takeover;
 use crate::election::vote::Ballot;
 use crate::log::Log;
@@ -75,6 +76,7 @@ pub(crate) struct VolumeCopy {
     pub is_bare: bool,
     pub bare_reports: BareReports,
     pub takeover: Takeover,
+    pub interims: Interims,
     pub ballot: Ballot,
     pub age_check: AgeCheck,
     pub logged: Logged,
@@ -140,6 +142,7 @@ impl VolumeCopy {
             is_bare: false,
             bare_reports: BareReports::default(),
             takeover: Takeover::default(),
+            interims: Interims::default(),
             ballot: Ballot::default(),
             age_check: AgeCheck::default(),
             logged: Logged::default(),
@@ -228,7 +231,7 @@ impl VolumeCopy {
             deadline = deadline.min(self.release_early(cx));
         }
         deadline = deadline.min(self.report_if_joining(cx)).min(self.erase(cx));
-        deadline = deadline.min(self.store_horizon(cx));
+        deadline = deadline.min(self.store_horizon(cx)).min(self.tell_of_interim(cx));
         if self.write(cx).is_err() {
             deadline = deadline.min(cx.now + JOURNAL_RETRY);
         }
@@ -290,6 +293,7 @@ impl VolumeCopy {
             Topic::Claimed(epoch) => self.handle_claimed(cx, epoch),
             Topic::LostRecords(after, records) => self.handle_lost_records(cx, after, records),
             Topic::Relay(after, records) => self.handle_relay(cx, after, records),
+            Topic::Interims(interims) => self.interims.learn(interims),
             Topic::Membership(membership) => self.learn_membership(cx, &membership),
             Topic::Fetch(fetch) => self.handle_fetch(cx, from, &fetch, None),
             Topic::FetchFrom(mut fetch, point) => {

@@ -111,8 +111,8 @@ pub enum Notice {
     /// no-op record. `previous` is the former primary. If the change was `planned`, that node
     /// released its lease with everything committed. If its daemon restarted and released the lease early,
     /// other nodes may still rely on that `old_lease` until the time given. `has_lease_run_out` is set only if
-    /// no release has cut short a lease that would otherwise still be valid. `follows_unserved` is set if
-    /// the former primary only shipped its records and handed over, as a thin copy does.
+    /// no release has cut short a lease that would otherwise still be valid. In the last `unserved_epochs` the primary
+    /// only shipped its records, as a thin copy does. `previous` is then the one before those, if that is known to have failed.
     Promoted {
         volume: VolumeId,
         epoch: Epoch,
@@ -121,7 +121,7 @@ pub enum Notice {
         planned: bool,
         old_lease: Instant,
         has_lease_run_out: bool,
-        follows_unserved: bool,
+        unserved_epochs: u8,
     },
     /// This node no longer serves the volume. Unless the change was `planned`, records that have
     /// not been reported as committed may or may not survive.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::age::witness::{JournalReport, Testimony};
+use crate::election::interim::Interim;
 
 /// A message between two replicators. It encodes to less than 4 MB.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -168,6 +169,8 @@ pub(crate) enum Topic {
     OldBytesRequest(PatchRequest),
     /// A full copy's answer, which has no patch if it cannot read them now. It came with version 6.
     OldBytes(TransferId, Option<Patch>),
+    /// The latest epochs in which a thin copy has led, and so nobody has served. It came with version 6.
+    Interims(Vec<Interim>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -47,7 +47,7 @@ impl Primary {
     /// Accepts a session's report of its replay queue. Returns false if it is too late to replay
     /// it.
     pub(super) fn accept_replay(&mut self, node: NodeId, replay: Option<ReplayQueue>) -> bool {
-        let back = 1 + usize::from(self.follows_unserved);
+        let back = 1 + usize::from(self.unserved_epochs);
         let previous = self.history.iter().rev().nth(back).map(|&(epoch, _)| epoch);
         let session = self.sessions.get_mut(&node).expect("the caller found the session");
         match (session.owed, replay.filter(|replay| replay.upto > session.leased)) {

@@ -12,6 +12,7 @@ pub(crate) mod give_up;
 pub(crate) mod handover;
 pub(crate) mod heartbeat;
 pub(crate) mod incarnations;
+pub(crate) mod interim;
 pub(crate) mod pre_vote;
 pub(crate) mod short_term;
 pub(crate) mod thin;

@@ -151,3 +151,60 @@ fn a_thin_copy_claims_again_if_a_cut_has_wasted_its_claim() {
         expect_primary(&mut world, &[C], ms(5000));
     }
 }
+
+/// How many epochs the latest primary has skipped, and whom it takes for failed.
+fn skipped(world: &World) -> (u8, Option<NodeId>) {
+    let of_any = |(.., notice): &(_, _, Notice)| match *notice {
+        Notice::Promoted { previous, planned: false, unserved_epochs, .. } => {
+            Some((unserved_epochs, previous))
+        }
+        _ => None,
+    };
+    world.notices.iter().rev().find_map(of_any).unwrap()
+}
+
+/// A dies while C is too far behind for a relay.
+fn with_only_the_thin_copy_fit_to_win() -> World {
+    let mut world = with_thin_copy();
+    world.isolate(C);
+    world.run(ms(10_000));
+    world.crash(A);
+    world.cuts.clear();
+    world
+}
+
+#[test]
+fn the_successor_of_a_thin_copy_knows_which_primary_has_failed() {
+    let mut world = with_only_the_thin_copy_fit_to_win();
+    assert!(has_thin_copy_stood(&mut world, ms(10_000)));
+    assert_eq!(skipped(&world), (1, Some(A)));
+}
+
+#[test]
+fn an_epoch_in_which_a_thin_copy_led_is_skipped_although_it_never_handed_over() {
+    let mut world = with_only_the_thin_copy_fit_to_win();
+    world.run_until(ms(20_000), |world| status(world, C).last.epoch == Epoch(2)).unwrap();
+    world.crash(D);
+    world.run(ms(100));
+    assert_eq!(world.map[&V].epoch, Epoch(2));
+    world.start(A);
+    world.start(D);
+    expect_primary(&mut world, &[A, C], ms(20_000));
+    assert_eq!(skipped(&world), (1, Some(A)));
+}
+
+#[test]
+fn each_epoch_of_a_thin_copy_that_has_left_a_record_is_skipped() {
+    for (first_lasts, epochs) in [(ms(0), 1), (ms(50), 2)] {
+        let mut world = with_only_the_thin_copy_fit_to_win();
+        // C cannot catch up before the thin copy's daemon has restarted, and won again.
+        world.node(D).disk.store.are_exports_hung = true;
+        world.run_until(ms(20_000), |world| status(world, C).primary == Some(D)).unwrap();
+        world.run(first_lasts);
+        world.kill_daemon(D);
+        world.node(D).disk.store.are_exports_hung = false;
+        world.start(D);
+        expect_primary(&mut world, &[C], ms(20_000));
+        assert_eq!(skipped(&world), (epochs, Some(A)));
+    }
+}
