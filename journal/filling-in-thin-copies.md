@@ -22,6 +22,7 @@ So for the hours of that import T confirmed nothing, and the volume was worse of
    The shared area checks that position against its own history, and writes only over what is still absent. Digestion never pauses, and a patch may be late or repeated.
 2. The bytes go to their final place, so they age like any others. The absent rows are the record of progress, and nothing new is stored. After a restart T only searches its index again.
 3. T asks the replica before the primary, and changes its source when one fails. Requests grow from 64 KB to 2 MB while they are answered quickly. Both ends pace them as a rebuild, and the answers take the connection for chunks.
+   A source reads them on its thread for exports. At first it read them as it does a repair's, with the priority of callers, who would then have queued behind every fill-in for a slow disk.
 4. Bytes that every full copy in reach has damaged become damaged blocks, as they would in an import. Otherwise one bad block would keep all later ones on two disks.
    A copy that is bare or unreadable does not count as having them damaged. The owner is not erased while any copy is damaged.
 5. T stops asking while its space is *tight*, which is after ageing has begun and before the disk is low. A disk that is low could not stand in for a failed copy. After 10 s of that, `status` says so.

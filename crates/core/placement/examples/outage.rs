@@ -290,6 +290,7 @@ impl Node {
             | StoreJob::Repair(..)
             | StoreJob::FlushPatches(_)
             | StoreJob::Backfill(..)
+            | StoreJob::ReadOldBytes(..)
             | StoreJob::ReadPatch(..) => return None,
         })
     }

@@ -152,6 +152,9 @@ impl<M: Medium> Worker<M> {
             StoreJob::ReadPatch(volume, id, request) => {
                 read_patch(&self.medium.urgent_snapshot(), volume, id, &request)
             }
+            StoreJob::ReadOldBytes(volume, id, request) => {
+                read_patch(&self.medium.snapshot(), volume, id, &request)
+            }
             StoreJob::Fetch(fetch) => match self.reader().fetch(fetch.volume, &fetch.query) {
                 Err(Damage::Unavailable(volume)) => {
                     let found = self.reader().fetch_cold(volume, &fetch.query);

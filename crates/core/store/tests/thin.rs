@@ -302,7 +302,7 @@ fn backfill(thin: &mut Worker, supply: Option<Supply>, bytes: usize) -> (Lack, V
 }
 
 fn old_bytes(source: &mut Worker, request: &Bytes) -> Patch {
-    match source.run(StoreJob::ReadPatch(VOLUME, ExportId(1), request.clone())).pop() {
+    match source.run(StoreJob::ReadOldBytes(VOLUME, ExportId(1), request.clone())).pop() {
         Some(StoreEvent::PatchRead(_, _, Some(patch))) => patch,
         event => panic!("{event:?}"),
     }

@@ -487,6 +487,8 @@ pub enum StoreJob {
     Backfill(VolumeId, Option<Supply>, usize),
     /// Answers another copy's [`DamageReport::request`] from a snapshot.
     ReadPatch(VolumeId, ExportId, Bytes),
+    /// The same for a [`Lack::Bytes`]. No caller waits for those, so they take their turn with exports.
+    ReadOldBytes(VolumeId, ExportId, Bytes),
     /// Reads for a call that is waiting, and so does not queue behind other jobs.
     Fetch(Fetch),
     /// Reads these ranges (inode, offset, length) into the caches. Never reported.
@@ -521,7 +523,7 @@ pub enum StoreEvent {
     PatchesFlushed(VolumeId),
     /// A [`StoreJob::Backfill`] has ended, and has stored these blocks as damaged.
     Backfilled(VolumeId, Lack, Vec<Block>),
-    /// A [`StoreJob::ReadPatch`] has ended. There is no patch if the copy is unreadable.
+    /// A [`StoreJob::ReadPatch`] or [`StoreJob::ReadOldBytes`] has ended. There is no patch if the copy is unreadable.
     PatchRead(VolumeId, ExportId, Option<Patch>),
     /// A fetch has ended.
     Fetched(Fetch, Box<Result<Reading, Damage>>),

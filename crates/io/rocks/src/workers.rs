@@ -117,6 +117,7 @@ pub fn digest(
                     None => forward(exports, ExportJob::Patch(snapshot, volume, id, request))?,
                 }
             }
+            StoreJob::ReadOldBytes(volume, id, it) => old_bytes(shared, volume, id, it, exports)?,
             StoreJob::Checkpoint => {
                 forward(once_durable, StoreEvent::Checkpointed(lock(&shared.writer).digested()))?;
             }
@@ -231,6 +232,19 @@ fn backfill(
         event => shared.report(event),
     }
     Ok(())
+}
+
+/// Has old bytes read for a thin copy, by the thread that exports this one.
+fn old_bytes(
+    shared: &Shared,
+    volume: VolumeId,
+    id: ExportId,
+    request: Bytes,
+    exports: &Sender<ExportJob>,
+) -> Result<(), Stopped> {
+    let lane = shared.cold.lanes.of_copy(shared, volume);
+    let read = ExportJob::Patch(shared.medium.snapshot(), volume, id, request);
+    forward(lane.as_ref().map_or(exports, |lane| &lane.exports), read)
 }
 
 /// Passes on events once everything before them is durable. Those that wait share one flush.

@@ -291,7 +291,7 @@ fn backfill(thin: &mut Store, source: &mut Store) -> Lack {
         let event = thin.wait(|event| matches!(event, StoreEvent::Backfilled(..)));
         let StoreEvent::Backfilled(_, lack, _) = event else { unreachable!() };
         let Lack::Bytes(request) = lack else { return lack };
-        source.service.submit(StoreJob::ReadPatch(VOLUME, ExportId(1), request));
+        source.service.submit(StoreJob::ReadOldBytes(VOLUME, ExportId(1), request));
         let event = source.wait(|event| matches!(event, StoreEvent::PatchRead(..)));
         let StoreEvent::PatchRead(_, _, patch) = event else { unreachable!() };
         supply = patch.map(Supply::Patch);

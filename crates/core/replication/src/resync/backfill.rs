@@ -261,7 +261,7 @@ impl VolumeCopy {
         // An empty patch would say that the bytes are damaged here.
         if self.is_area_settled() && !self.is_thin() && self.area.offered >= request.at_least {
             let id = ExportId(cx.serial());
-            cx.store(StoreJob::ReadPatch(self.volume, id, request.wanted.clone()));
+            cx.store(StoreJob::ReadOldBytes(self.volume, id, request.wanted.clone()));
             self.supplier.request = Some((*node, request.clone(), Some(id)));
         } else {
             cx.send(*node, self.volume, Topic::OldBytes(request.transfer, None));

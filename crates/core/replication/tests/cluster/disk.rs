@@ -362,6 +362,9 @@ impl FakeStore {
                 }
                 vec![StoreEvent::Backfilled(volume, lack, damaged)]
             }
+            StoreJob::ReadOldBytes(volume, id, request) => {
+                self.run(StoreJob::ReadPatch(volume, id, request))
+            }
             StoreJob::FlushPatches(_) if self.are_patch_flushes_hung => Vec::new(),
             StoreJob::FlushPatches(volume) => {
                 self.durable = self.now.clone();
