@@ -44,6 +44,8 @@ pub(crate) struct Area {
     pub history: u64,
     /// When the committed records that have not been offered are to be digested.
     due: Option<Instant>,
+    /// When the first record of the running digest arrived, which is its place in the node's budget.
+    queued: Option<Instant>,
 }
 
 impl Area {
@@ -60,6 +62,7 @@ impl Area {
             resume,
             history: 0,
             due: None,
+            queued: None,
         }
     }
 
@@ -104,7 +107,9 @@ impl VolumeCopy {
                 if through <= after {
                     return Instant::NEVER;
                 }
-                let count = self.log.batch(after, through, 2 * enough).count();
+                let share = cx.totals.digest_budget().begin(self.volume, arrived, 2 * enough);
+                self.area.queued = Some(arrived);
+                let count = self.log.batch(after, through, share).count();
                 self.log.boundary_at_or_after(Index(after.0 + count as u64))
             } else {
                 return Instant::NEVER;
@@ -129,6 +134,9 @@ impl VolumeCopy {
 
     pub fn handle_digested(&mut self, cx: &mut Cx<'_>, index: Index) {
         cx.checkpoints.jobs.end(cx.now);
+        if let Some(arrived) = self.area.queued.take() {
+            cx.totals.digest_budget().end(self.volume, arrived);
+        }
         cx.totals.note_digest(cx.now, self.log.weight(self.area.digested, index));
         self.area.digested = index;
         if self.serving().is_some() {

@@ -41,6 +41,7 @@ mod commit;
 mod context;
 mod copy;
 mod digest;
+mod digest_budget;
 mod disk_health;
 mod election;
 mod integrity;

@@ -239,3 +239,23 @@ fn many_volumes_that_have_lost_both_replicas_leave_half_of_the_journal_to_others
     let fill = world.act(A, |core, _| core.journal_mut().fill()).unwrap();
     assert!((0.2..0.5).contains(&fill), "the journal is filled to {fill}");
 }
+
+/// The disks digest 2 MB/s, and are offered twice that.
+#[test]
+fn a_journal_with_many_volumes_frees_room_steadily_while_digestion_lags() {
+    let setup =
+        Setup { volumes: VOLUMES, log_bytes: 16 << 20, record_bytes: 32 << 10, has_drift: false };
+    let mut world = World::unstarted(1, setup);
+    world.write_interval = Some(ms(50));
+    for node in FOUNDERS {
+        world.node(node).digest_per_byte = Duration::from_nanos(500);
+    }
+    world.each(World::start);
+    world.run(ms(8000));
+    let fill = |world: &mut World| world.node(A).core.as_mut().unwrap().journal_mut().fill();
+    for _ in 0..8 {
+        let mut last = fill(&mut world);
+        let is_freed = |world: &mut World| std::mem::replace(&mut last, fill(world)) > last;
+        world.run_until(ms(3000), is_freed).expect("the journal has freed nothing for 3 s");
+    }
+}
