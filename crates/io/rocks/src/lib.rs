@@ -39,6 +39,7 @@ mod splice;
 mod stalls;
 mod summary;
 mod sys;
+mod turns;
 mod verify;
 mod workers;
 mod writeback;

@@ -9,8 +9,8 @@
 //!       └─▶ warm                    in the background: writeback, maintenance, scrub
 //! ```
 //!
-//! Jobs whose order matters pass through the digest thread, which at once forwards any slow work to
-//! another thread. The engines bound the queues: records by the journal's size, chunks by how many
+//! Jobs whose order matters [take turns](crate::turns) in the digest thread, which at once forwards any slow
+//! work to another thread. The engines bound the queues: records by the journal's size, chunks by how many
 //! they request, and fetches by the calls that they have parked. Work that needs a slow disk goes to
 //! that disk's own threads.
 

@@ -17,6 +17,7 @@ use emberfs_types::{
 use crate::cold::WaitingImports;
 use crate::scrubs::PendingScrubs;
 use crate::service::Shared;
+use crate::turns::Turns;
 use crate::{Reader, ScrubRequest, Snapshot, lock};
 
 /// How often a job that waits for room is tried again.
@@ -140,22 +141,37 @@ pub fn digest(
         }
         Ok(())
     };
-    let mut imports = WaitingImports::default();
+    let (mut imports, mut turns) = (WaitingImports::default(), Turns::default());
     let mut turn = || {
-        match jobs.recv_timeout(if imports.is_empty() { Duration::MAX } else { IMPORT_POLL }) {
-            Ok(DigestJob::Store(job)) => {
+        receive(jobs, &mut turns, if imports.is_empty() { Duration::MAX } else { IMPORT_POLL })?;
+        let began = Instant::now();
+        match turns.pop() {
+            Some(DigestJob::Store(job)) => {
                 import(shared, &mut imports, must_follow_imports(&job), once_durable)?;
                 run(job, &mut scrub, &mut imports)?;
             }
-            Ok(DigestJob::Scrub(order)) => scrub.add(shared, order),
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => return Err(Stopped),
+            Some(DigestJob::Scrub(order)) => scrub.add(shared, order),
+            None => {}
         }
         import(shared, &mut imports, None, once_durable)?;
         scrub.take_due_snapshots(shared);
-        Ok(())
+        jobs.try_iter().for_each(|job| turns.push(job));
+        turns.charge(began.elapsed());
+        Ok::<_, Stopped>(())
     };
     while turn().is_ok() {}
+}
+
+/// Waits this long at most for a job, unless one is there already.
+fn receive(jobs: &Receiver<DigestJob>, turns: &mut Turns, wait: Duration) -> Result<(), Stopped> {
+    if turns.is_empty() {
+        match jobs.recv_timeout(wait) {
+            Ok(job) => turns.push(job),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return Err(Stopped),
+        }
+    }
+    Ok(())
 }
 
 /// The copy whose waiting chunks this job must not overtake.
