@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_engine::Unfinished;
 use emberfs_replication::{FillIn, RoleName, VolumeStatus, WaitingFor};
+use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus, WaitingFor};
 use emberfs_types::{JunctionStage, NodeId, ThinSeat, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -400,7 +401,14 @@ impl Status {
             );
         }
         risks.extend(thin_seat(copy).into_iter().chain(beside_thin_copy(copy)));
-        if copy.out_of_space {
+        let has_room = |it: &&ReplicaStatus| !it.space_low && !it.degraded;
+        if copy.out_of_space && copy.replicas.iter().filter(has_room).count() >= 2 {
+            risks.push(
+                "This node's disk is full, and it cannot hand the volume over, so writes fail. Free some \
+                 space here, or bring etcd back."
+                    .into(),
+            );
+        } else if copy.out_of_space {
             risks.push(
                 "Fewer than two copies have free space, so writes fail. Delete files, or enlarge the disks."
                     .into(),

@@ -29,6 +29,7 @@ use crate::membership::decommission::Erasure;
 use crate::membership::fill_in::FillInReport;
 use crate::membership::thin::Horizon;
 use crate::membership::versions::Members;
+use crate::memory::Undigested;
 use crate::message::{Condition, RecoveryState, Topic};
 use crate::repair::Repairs;
 use crate::resync::backfill::{Backfill, Supplier};

@@ -18,6 +18,10 @@ use crate::message::{Response, ToSession};
 /// Few enough that reclaiming them does not hold up an fsync.
 pub(super) const BATCH: usize = 64;
 
+/// A round asks about a [`BATCH`] for each [`BUSY`] that the last one took, up to this many. So a distant
+/// session does not limit the rate of reclaiming.
+const ROUND_MAX: usize = 128 * BATCH;
+
 /// The gap between rounds while there are more orphans to ask about, and otherwise.
 pub(super) const BUSY: Duration = Duration::from_millis(1);
 const IDLE: Duration = Duration::from_millis(200);
@@ -39,6 +43,9 @@ pub(super) const ROOM_WAIT: Duration = Duration::from_secs(3);
 pub(super) struct Reaper {
     ask_at: Instant,
     round: u64,
+    /// When this round began, and how long the last one took.
+    began: Instant,
+    took: Duration,
     /// The orphans that nobody has claimed in this round, and the sessions yet to answer.
     unclaimed: BTreeSet<InodeId>,
     awaited: BTreeSet<SessionId>,
@@ -92,6 +99,12 @@ impl Reaper {
     /// The orphans that nobody is known to have open.
     pub fn closed(&self) -> impl Iterator<Item = InodeId> {
         self.reclaimable.keys().chain(&self.closed_unready).copied()
+    }
+
+    /// How many orphans the next round may ask about.
+    fn round_size(&self, is_urgent: bool) -> usize {
+        let least = if is_urgent { URGENT_BATCH } else { BATCH };
+        (BATCH * (self.took.as_micros() / BUSY.as_micros()) as usize).clamp(least, ROUND_MAX)
     }
 
     fn end_round(&mut self) {
@@ -156,7 +169,7 @@ impl Primary {
     /// How much longer a change that the disks have no room for should wait. A disk does not know of
     /// the space that orphans will free, or removals that are still in its journal, and the primary
     /// does not know of other volumes'. So the change waits whether or not this volume has any.
-    pub(super) fn room_wait<J: Journal, S>(&self, job: &Job, env: &Env<'_, J, S>) -> Duration {
+    fn room_wait<J: Journal, S>(&self, job: &Job, env: &Env<'_, J, S>) -> Duration {
         let ran_short = env.replicator.ran_short_of_space(self.volume);
         ran_short.map_or(Duration::ZERO, |at| at.min(job.arrived) + ROOM_WAIT - env.shared.now)
     }
@@ -216,7 +229,7 @@ impl Primary {
             let is_eligible = |inode: &InodeId| {
                 (is_urgent || is_ready(inode)) && !self.reaper.reclaimable.contains_key(inode)
             };
-            let size = if is_urgent { URGENT_BATCH } else { BATCH };
+            let size = self.reaper.round_size(is_urgent);
             let batch: Vec<_> =
                 self.fs.orphans_from(self.reaper.next).filter(is_eligible).take(size).collect();
             self.reaper.unready = batch.iter().copied().filter(|it| !is_ready(it)).collect();
@@ -240,7 +253,7 @@ impl Primary {
             if batch.is_empty() {
                 return self.reaper.end_round();
             }
-            self.reaper.round += 1;
+            (self.reaper.round, self.reaper.began) = (self.reaper.round + 1, shared.now);
             self.reaper.unclaimed = batch.into_iter().collect();
             let keepers = self.sessions.values().filter(|session| session.keeps_orphans);
             self.reaper.awaited = keepers.map(|session| session.id).collect();
@@ -275,6 +288,7 @@ impl Primary {
             reaper.closed_unready.remove(inode);
         }
         if reaper.awaited.is_empty() {
+            reaper.took = shared.now - reaper.began;
             let unclaimed = std::mem::take(&mut reaper.unclaimed);
             if reaper.next != InodeId(0) && !unclaimed.is_empty() {
                 reaper.ask_at = shared.now + BUSY;

@@ -26,8 +26,6 @@ pub(super) enum Wait {
     CloseCheck,
     /// The space of removed files, which the quota still counts.
     Reclamation,
-    /// Room on the disks.
-    DiskSpace,
     /// Slow disks, to take the large writes before it.
     SlowDisks,
     /// Room in the journal.

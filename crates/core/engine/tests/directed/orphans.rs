@@ -241,3 +241,72 @@ fn a_removed_file_stays_while_it_is_open_although_sessions_are_closed() {
     rig.run(Duration::from_secs(10));
     assert!(rig.call(returned, Op::GetAttr).is_err(), "the file is still there");
 }
+
+#[test]
+fn a_logged_write_is_made_although_the_disks_have_filled_up_since_it_returned() {
+    let mut rig = Rig::new();
+    let writer = rig.create(A);
+    rig.report_space(SpaceLevel::Low);
+    rig.run(Duration::from_millis(300));
+    assert!(!rig.has_permit(A));
+    rig.log_late(writer, write("mail"));
+    rig.call(writer, Op::Sync).expect("the write has been lost");
+    assert_eq!(rig.call(writer, write("more")), Err(Errno::ENOSPC));
+    assert_eq!(rig.status(A).counters.fences, 0);
+}
+
+/// Fills the primary's disk while the map is down. Returns how many messages are taken before one is refused.
+fn deliver_to_full_primary() -> (Rig, Open, Option<(u32, Errno)>) {
+    let mut rig = Rig::new();
+    let writer = rig.create(D);
+    rig.map_is_up = false;
+    rig.report_space_of(&[A], SpaceLevel::Full);
+    rig.run(Duration::from_secs(10));
+    let data = bytes::Bytes::from(vec![1; 8 << 10]);
+    let mail = emberfs_types::Write { offset: None, data, sync: true, drop_setid: false };
+    let refusal = (0..1000).find_map(|count| {
+        rig.run(Duration::from_millis(5));
+        Some((count, rig.call(writer, Op::Write(mail.clone())).err()?))
+    });
+    (rig, writer, refusal)
+}
+
+#[test]
+#[should_panic(expected = "two copies have room")]
+fn known_bug_a_full_primary_that_cannot_hand_over_refuses_mail_in_the_end() {
+    assert_eq!(deliver_to_full_primary().2, None, "two copies have room");
+}
+
+#[test]
+fn a_full_primary_that_cannot_hand_over_takes_mail_until_its_last_room_is_spent() {
+    let (mut rig, writer, refusal) = deliver_to_full_primary();
+    assert!(matches!(refusal, Some((100..200, Errno::ENOSPC))), "{refusal:?}");
+    rig.map_is_up = true;
+    rig.run(Duration::from_secs(10));
+    rig.call(writer, write("mail")).expect("the volume has moved");
+}
+
+#[test]
+fn a_distant_reader_does_not_limit_the_rate_of_reclaiming() {
+    let mut rig = Rig::for_many_files(1 << 20);
+    let root = Open { file: FileId::ROOT, ..rig.create(A) };
+    let mut deliver = |_| {
+        let mail = rig.create(A);
+        rig.call(mail, Op::Release).unwrap();
+        rig.exit(mail);
+        rig.run(Duration::from_millis(2));
+        mail.pid.to_string()
+    };
+    let names: Vec<_> = (0..1500).map(&mut deliver).collect();
+    rig.create(D);
+    rig.latency = Duration::from_millis(100);
+    for name in names {
+        let name = Name::new(name.as_bytes()).unwrap();
+        rig.begin(root, Op::Remove { name, directory: false });
+        rig.run(Duration::from_millis(1));
+    }
+    rig.run(Duration::from_secs(2));
+    let report = Op::Admin(AdminOp::SetQuota { bytes: None, files: None });
+    let Ok(Reply::Space(space)) = rig.call(root, report) else { panic!("no report") };
+    assert_eq!(space.used.files, 2, "removed files are left");
+}

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use emberfs_types::{
     Arrival, Call, CallId, Caller, Epoch, Errno, FileId, Handle, Lock, LockMode, LockOwner, NodeId,
-    Op, ProcessId, Reply, SetAttr, SpaceLevel,
+    Op, ProcessId, Reply, SetAttr,
 };
 use emberfs_walk::{Conclusion, Dentries, Directories, PathOp, Place, Progress, Rights, Walk};
 
-use crate::rig::{A, B, C, D, Open, Rig, write};
+use crate::rig::{A, B, C, D, Open, Rig, append, write};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -159,9 +159,12 @@ fn a_walk_hides_anothers_uncommitted_rename() {
 fn a_walk_sees_a_logged_write() {
     let rig = &mut Rig::new();
     let (owner, open) = maildir(rig);
-    // The write has returned, and the primary cannot make it yet.
-    rig.report_space(SpaceLevel::Full);
-    rig.run(SECOND / 4);
+    // The write has returned, and the primary cannot make it yet, since others have used up the journal.
+    let (filler, large) = (rig.create(A), &*"x".repeat(60_000).leak());
+    rig.digests = false;
+    (0..49).for_each(|_| rig.log(filler, append(large)));
+    (0..3000).for_each(|_| rig.log(filler, append("x")));
+    rig.run(3 * SECOND / 2);
     let (op, arrival) = (write("longer"), Arrival::Logged(Epoch(1)));
     let call =
         Call { caller: owner.caller(), file: open.file, handle: Some(open.handle), op, arrival };
@@ -169,7 +172,7 @@ fn a_walk_sees_a_logged_write() {
     let mut reader = Process::on(A, 2000);
     assert_eq!(reader.try_for(rig, stat("mail/ada/tmp/1"), SECOND / 20), None);
     assert_eq!(rig.answer(logged), None);
-    rig.report_space(SpaceLevel::Ample);
+    rig.digests = true;
     assert!(matches!(reader.wait(rig, 3 * SECOND), Some(Conclusion::Found(_, it)) if it.size == 6));
 }
 
