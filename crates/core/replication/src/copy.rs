@@ -73,6 +73,8 @@ pub(crate) struct VolumeCopy {
     pub everywhere: Index,
     pub horizon: Horizon,
     pub area: Area,
+    /// This copy's part of the node's sums.
+    pub undigested: Undigested,
     /// See [`Condition::Bare`].
     pub is_bare: bool,
     pub bare_reports: BareReports,
@@ -140,6 +142,7 @@ impl VolumeCopy {
             everywhere: Index(0),
             horizon: Horizon::recover(horizon, now),
             area: Area::new(stored),
+            undigested: Undigested::default(),
             is_bare: false,
             bare_reports: BareReports::default(),
             takeover: Takeover::default(),

@@ -79,6 +79,7 @@ impl VolumeCopy {
     /// Frees some records that no copy needs, and starts a digest if one is due. Returns when to
     /// call it again.
     pub fn digest(&mut self, cx: &mut Cx<'_>) -> Instant {
+        self.count_undigested(cx);
         self.forget_history(cx, self.everywhere, FORGET_WEIGHT);
         let has_more = self.area.history > 0 && self.log.base().index < self.everywhere;
         self.start_digest(cx).min(if has_more { cx.now + FORGET_PAUSE } else { Instant::NEVER })

@@ -48,6 +48,7 @@ mod integrity;
 mod log;
 mod map;
 mod membership;
+mod memory;
 mod message;
 mod probation;
 mod repair;

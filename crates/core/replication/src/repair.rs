@@ -283,10 +283,10 @@ impl VolumeCopy {
             Phase::Inspecting(_) => return Instant::NEVER,
             Phase::Fetching(attempt) => attempt,
         };
-        // The journal must not fill with the records that the pause keeps from being digested.
-        let is_in_the_way = cx.journal.fill() >= FILL_EASY
-            && self.log.weight(self.area.offered, self.committed.get())
-                > cx.config.log_bytes as u64 / 4;
+        // Neither the journal nor the memory may fill with the records that the pause keeps from being digested.
+        let held = self.log.weight(self.area.offered, self.committed.get()) + self.undigested.tails;
+        let is_in_the_way = cx.journal.fill().max(cx.memory_fill()) >= FILL_EASY
+            && held > cx.config.log_bytes as u64 / 4;
         let transit = if cx.is_live(attempt.source) { repairs.transit } else { Duration::ZERO };
         let deadline = attempt.deadline + transit;
         let offered = self.log.position_at(self.area.offered);

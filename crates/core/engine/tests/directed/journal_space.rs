@@ -162,3 +162,19 @@ fn a_small_write_outlasts_a_journal_that_is_full_for_nearly_four_seconds() {
         assert!(rig.finish(delivery).is_ok(), "a small write has failed after {millis} ms");
     }
 }
+
+#[test]
+fn writers_of_tiny_records_are_slowed_before_the_primarys_memory_is_used_up() {
+    let mut rig = Rig::with_journal(64 << 20);
+    let writer = rig.create(A);
+    rig.digests = false;
+    for _ in 0..25 {
+        (0..1000).for_each(|_| rig.log(writer, append(1)));
+        rig.run(Duration::from_millis(20));
+    }
+    rig.run(Duration::from_millis(100));
+    assert!(rig.status(A).replication.journal_fill < 0.2 && rig.copy(A).pressure > 0.1);
+    rig.digests = true;
+    rig.run(Duration::from_secs(1));
+    assert!(rig.copy(A).pressure <= 0.0);
+}

@@ -89,7 +89,8 @@ impl VolumeCopy {
 
     /// The node that causes the most pressure on this volume's writers, and that pressure.
     pub fn bottleneck(&self, cx: &Cx<'_>) -> (NodeId, f64) {
-        let own = (cx.config.node, ramp(cx.journal.fill(), FILL_EASY, FILL_STOP));
+        let fill = cx.journal.fill().max(cx.memory_fill());
+        let own = (cx.config.node, ramp(fill, FILL_EASY, FILL_STOP));
         let Some(leading) = self.serving() else { return own };
         let keeping_up = || leading.pacing_peers().filter(|peer| !peer.is_degraded);
         // A commit needs one replica, so the least loaded one counts in full.

@@ -160,7 +160,7 @@ impl<J: Journal> Replicator<J> {
     /// the little that it keeps for a slow one. A shard that has no more than its even share leaves
     /// the trimming to the others. What is [reserved](VolumeCopy::reserved_history) does not count.
     fn bound_history(&mut self) {
-        let budget = self.cx.config.log_bytes as u64;
+        let budget = self.cx.history_budget();
         let share = budget / ShardId::COUNT as u64;
         if self.cx.totals.history() <= budget {
             return;

@@ -259,3 +259,21 @@ fn a_journal_with_many_volumes_frees_room_steadily_while_digestion_lags() {
         world.run_until(ms(3000), is_freed).expect("the journal has freed nothing for 3 s");
     }
 }
+
+#[test]
+fn history_for_a_dead_replica_makes_way_for_undigested_records() {
+    const JOURNAL: usize = 8 << 20;
+    let mut world =
+        running_with(Setup { log_bytes: JOURNAL, record_bytes: 32 << 10, ..Setup::default() });
+    let history = |world: &mut World| {
+        let now = world.clock(A);
+        world.node(A).core.as_ref().unwrap().status(now).history_bytes as usize
+    };
+    world.crash(C);
+    world.run_until(ms(20_000), |world| history(world) > JOURNAL * 9 / 10).unwrap();
+    world.node(A).job_time = ms(60_000);
+    let is_half_full =
+        |world: &mut World| world.node(A).core.as_mut().unwrap().journal_mut().fill() > 0.6;
+    world.run_until(ms(20_000), is_half_full).unwrap();
+    assert!(history(&mut world) < JOURNAL * 3 / 4);
+}
