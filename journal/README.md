@@ -117,6 +117,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Imports: never give up a state before the next is whole](imports.md)
 - [Damage: never restart empty, and repair by the block](damage.md)
 - [Full journals: no deadlock, and no node left waiting](full-journals.md)
+- [One budget for a node's digest thread, and one for its records](one-budget-for-the-disk.md)
 - [Full and slow disks: carry on without them](sick-disks.md)
 - [Stragglers: a slow primary hands over](stragglers.md)
 - [Load must not chase a volume](flapping.md)

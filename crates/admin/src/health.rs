@@ -6,8 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_engine::Unfinished;
-use emberfs_replication::{FillIn, RoleName, VolumeStatus, WaitingFor};
-use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus, WaitingFor};
+use emberfs_replication::{FillIn, ReplicaStatus, RoleName, VolumeStatus, WaitingFor};
 use emberfs_types::{JunctionStage, NodeId, ThinSeat, VolumeId};
 use serde::{Deserialize, Serialize};
 

@@ -155,7 +155,9 @@ pub fn digest(
         }
         import(shared, &mut imports, None, once_durable)?;
         scrub.take_due_snapshots(shared);
-        jobs.try_iter().for_each(|job| turns.push(job));
+        for job in jobs.try_iter() {
+            turns.push(job);
+        }
         turns.charge(began.elapsed());
         Ok::<_, Stopped>(())
     };
