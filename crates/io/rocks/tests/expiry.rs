@@ -45,7 +45,8 @@ fn an_erased_marker_is_nowhere() {
     store.checkpoint();
     let deleted = Some(SystemTime::now());
     store.service.expire_deleted().unwrap();
-    assert!(erased.iter().all(|(_, marker)| is_anywhere(&disk.path(), marker)));
+    // The backup keeps them, but a search can miss a table that a compaction replaces meanwhile.
+    eventually(|| erased.iter().all(|(_, marker)| is_anywhere(&disk.path(), marker)));
     assert_eq!(store.service.expired_before(), None);
 
     drop((store, backup));
