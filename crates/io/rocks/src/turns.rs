@@ -98,6 +98,14 @@ impl Turns {
     }
 }
 
+impl Extend<DigestJob> for Turns {
+    fn extend<I: IntoIterator<Item = DigestJob>>(&mut self, jobs: I) {
+        for job in jobs {
+            self.push(job);
+        }
+    }
+}
+
 fn classify(job: &DigestJob) -> (Kind, [Option<Subject>; 2]) {
     let of_copy = |volume| [Some(Subject::Copy(volume)), None];
     let job = match job {

@@ -155,9 +155,7 @@ pub fn digest(
         }
         import(shared, &mut imports, None, once_durable)?;
         scrub.take_due_snapshots(shared);
-        for job in jobs.try_iter() {
-            turns.push(job);
-        }
+        turns.extend(jobs.try_iter());
         turns.charge(began.elapsed());
         Ok::<_, Stopped>(())
     };
