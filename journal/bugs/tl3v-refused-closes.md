@@ -18,6 +18,8 @@ A closer that cannot be identified used to be ignored, also by a running daemon.
 ## What is left
 
 After the end of a mount the kernel tells nobody of a close. The worker is then a child of an older process, born under the lock, and so is every stranger that was started meanwhile.
+We tried making all of those members, by reporting an unknown closer for each lock of an ended mount. Case TL3i then failed, since two of its strangers got `EIO`, and the change was undone.
+A search for sharers as the node stops would cover an orderly stop, and is left to try.
 The supervisor also marks no closer, so a further child that is orphaned before the daemon returns can be missed.
 
 ## Test
