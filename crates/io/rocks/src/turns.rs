@@ -123,6 +123,7 @@ fn classify(job: &DigestJob) -> (Kind, [Option<Subject>; 2]) {
         | StoreJob::Repair(volume, ..)
         | StoreJob::Backfill(volume, ..)
         | StoreJob::FlushPatches(volume)
+        | StoreJob::ReadOldBytes(volume, ..)
         | StoreJob::ReadPatch(volume, ..) => (Kind::Repair, of_copy(volume)),
         StoreJob::BeginExport(id, volume, _) => {
             (Kind::Repair, [Subject::Copy(volume), Subject::Export(id)].map(Some))
