@@ -108,6 +108,8 @@ pub enum Request {
     /// Makes up to [`TRASH_CALLS_MAX`] calls about a volume's trash at once, each in a directory. Gives
     /// [`Response::TrashCalls`].
     TrashCalls(VolumeId, Vec<(InodeId, TrashOp)>),
+    /// Tells a volume's primary that the operator wants it to keep the volume. It may be lost.
+    Chosen(VolumeId, NodeId),
 }
 
 /// A fault to inject.

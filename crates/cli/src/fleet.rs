@@ -376,6 +376,7 @@ fn weights(survey: &Survey) -> Weights {
             .filter_map(|(volume, (_, space))| Some((volume, space?.used.bytes)))
             .collect(),
         disks: survey.answers().filter_map(|(node, it)| Some((node, it.disk_bytes?))).collect(),
+        full: survey.full_disks(),
     }
 }
 
@@ -393,17 +394,22 @@ impl Rebalance {
             crate::list(&owners)
         );
         for member in &mut members {
-            // A straggler would only hand its volumes over again.
-            member.is_cordoned |= matches!(survey.of(member.node), Some(Ok(it)) if it.straggler);
+            // Such a node would only hand its volumes over again.
+            let answer = survey.of(member.node);
+            member.is_cordoned |= matches!(answer, Some(Ok(it)) if it.straggler || it.disk_full);
         }
         let (fleet, weights) = (Fleet::new(&members), weights(&survey));
         let targets = emberfs_placement::rebalance(&fleet, &volumes, &weights);
         imbalance(&fleet).inspect(|it| eprintln!("emberfs: {it}"));
+        if !weights.full.is_empty() {
+            let nodes = crate::list(&weights.full);
+            eprintln!("emberfs: these nodes get no copies, as their disks are full: {nodes}");
+        }
         if targets.is_empty() {
             print("The volumes are spread evenly.");
         }
         let volumes: BTreeMap<_, _> = volumes.iter().map(|found| (found.volume, found)).collect();
         let moves = targets.into_iter().map(|target| (volumes[&target.volume].clone(), target));
-        cluster.carry_out(moves.collect(), self.dry_run)
+        crate::moves::carry_out(&cluster, moves.collect(), self.dry_run)
     }
 }

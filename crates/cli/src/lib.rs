@@ -36,6 +36,7 @@ mod lease_term;
 mod links;
 mod manual;
 mod migrate;
+mod moves;
 mod outage;
 mod output;
 mod paths;

@@ -1,6 +1,6 @@
 //! Asks many nodes for their [`Summary`] at once, so that dead nodes cost one timeout in all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -99,6 +99,11 @@ impl Survey {
     /// The silent nodes that were not merely late. They are down or revoked, or another has their address.
     pub fn refused(&self) -> impl Iterator<Item = NodeId> {
         self.silent().filter(|node| self.0[node].as_ref().is_err_and(|why| *why != late()))
+    }
+
+    /// The nodes that have no room for new data.
+    pub fn full_disks(&self) -> BTreeSet<NodeId> {
+        self.answers().filter(|it| it.1.disk_full).map(|it| it.0).collect()
     }
 
     /// The volumes that some node serves, with that node and the volume's usage.

@@ -26,7 +26,7 @@ use emberfs_types::{
 
 use super::batch::{BATCH, Batch, Said};
 use super::new_paths::{self, NOT_EMPTY};
-use crate::cluster::{Cluster, wait_for, with_retries};
+use crate::cluster::{Cluster, Unusable, wait_for, with_retries};
 use crate::survey::Survey;
 use crate::{list, node_id, standby};
 
@@ -80,6 +80,10 @@ struct KnownVolumes {
     paths: BTreeMap<String, VolumeId>,
     led: BTreeMap<NodeId, usize>,
     held: BTreeMap<NodeId, usize>,
+    /// How many copies this command has put on a node, by their primary and that node.
+    placed: BTreeMap<(NodeId, NodeId), usize>,
+    /// The nodes that have no room.
+    full: BTreeSet<NodeId>,
 }
 
 impl KnownVolumes {
@@ -90,6 +94,24 @@ impl KnownVolumes {
             *self.led.entry(placement.primary).or_default() += 1;
             placement.copies.iter().for_each(|&node| *self.held.entry(node).or_default() += 1);
         }
+    }
+
+    /// As [`Self::count`], for a volume of this command.
+    fn count_own(&mut self, placement: &Placement) {
+        self.count(placement);
+        for &node in &placement.copies {
+            *self.placed.entry((placement.primary, node)).or_default() += 1;
+        }
+    }
+
+    /// How poor a place `node` is for a replica of a volume that `primary` leads. The rest of the group may be
+    /// creating volumes too, and see the same counts. So each new copy is taken to come with one from each of them.
+    fn cost(&self, fleet: &Fleet, primary: NodeId, node: NodeId) -> usize {
+        if self.full.contains(&node) {
+            return usize::MAX;
+        }
+        let placed = self.placed.get(&(primary, node)).copied().unwrap_or(0);
+        self.held.get(&node).copied().unwrap_or(0) + placed * fleet.group_of(primary).len()
     }
 
     /// Skips the numbers that only an absent node may remember, as a volume or as an order to erase one.
@@ -147,7 +169,8 @@ impl Create {
 
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.paths[0])?;
-        let (fleet, mut known) = (self.candidates(&cluster)?, KnownVolumes::default());
+        let (fleet, full) = self.candidates(&cluster)?;
+        let mut known = KnownVolumes { full, ..KnownVolumes::default() };
         // A node checks in after it has put its volumes and removals back, so this precedes the listing.
         let may_lack_numbers = with_retries(|| cluster.map.may_lack_numbers())? && {
             let nodes: Vec<_> = cluster.members()?.iter().map(|member| member.node).collect();
@@ -162,7 +185,7 @@ impl Create {
             !new_paths::check(&cluster, &self.paths, &known.paths, self.resume)?.is_empty();
         if has_new {
             cluster.expect_writable()?;
-            self.copies(&cluster, &fleet, &known)?;
+            self.copies(&cluster, &fleet, &known, known.next)?;
         }
         if self.standby.is_none() {
             standby::expect_none(&cluster, standby::volume_around(&cluster, &self.paths[0])?)?;
@@ -188,22 +211,23 @@ impl Create {
         batch.finish().and(begun)
     }
 
-    /// The fleet, with the nodes that cannot take a copy left out of the choice if enough others are up.
-    fn candidates(&self, cluster: &Cluster) -> Result<Fleet> {
+    /// The fleet, with the nodes that are down left out of the choice if enough others are up, and the nodes
+    /// whose disks are full.
+    fn candidates(&self, cluster: &Cluster) -> Result<(Fleet, BTreeSet<NodeId>)> {
         let mut members = cluster.members()?;
         let all = Fleet::new(&members);
         if !self.replicas.is_empty() {
-            return Ok(all);
+            return Ok((all, BTreeSet::new()));
         }
         let active = members.iter().filter(|member| all.is_active(member.node));
-        let unusable = cluster.unusable(active.cloned().collect())?;
+        let Unusable { down, full } = cluster.unusable(active.cloned().collect())?;
         for member in &mut members {
-            if unusable.contains(&member.node) && self.primary != Some(member.node) {
+            if down.contains(&member.node) && self.primary != Some(member.node) {
                 member.state = MemberState::Draining;
             }
         }
         let up = Fleet::new(&members);
-        Ok(if self.needs_nodes_up || up.active().count() >= COPIES { up } else { all })
+        Ok((if self.needs_nodes_up || up.active().count() >= COPIES { up } else { all }, full))
     }
 
     /// Closes a directory, and puts a volume for it in the map. Returns the volume's entry and what
@@ -228,7 +252,8 @@ impl Create {
         let way = way_to(cluster, &inside)?;
         check_names(cluster, &inside, &way)?;
 
-        let copies = self.copies(cluster, fleet, known)?;
+        let number = known.number(cluster, dir.volume)?;
+        let copies = self.copies(cluster, fleet, known, number)?;
         let mut pairs = copies.iter().flat_map(|&one| copies.iter().map(move |&two| (one, two)));
         if let Some((one, two)) =
             pairs.find(|&(one, two)| one < two && fleet.share_domain(one, two))
@@ -238,7 +263,6 @@ impl Create {
                 "Warning: {inside} has two copies in one {domain}, on nodes {one} and {two}."
             );
         }
-        let number = known.number(cluster, dir.volume)?;
         let (volume, nonce) = self.cover(cluster, dir, number)?;
         let (way, ownership) = pinned_way_to(cluster, &inside, dir, volume, volume == number)?;
         let junction = way.last().map(|parent| (parent.dir, name));
@@ -251,7 +275,7 @@ impl Create {
             placement = cluster.placement(volume)?;
             ensure!(!placement.is_removed(), "finish `emberfs volume remove` of it first");
         }
-        known.count(&placement);
+        known.count_own(&placement);
         Ok(Some((ownership, placement)))
     }
 
@@ -293,19 +317,22 @@ impl Create {
         cluster: &Cluster,
         fleet: &Fleet,
         known: &KnownVolumes,
+        volume: VolumeId,
     ) -> Result<Vec<NodeId>> {
-        let count = |tally: &BTreeMap<_, usize>, node| tally.get(&node).copied().unwrap_or(0);
-        let idlest = || fleet.leaders().min_by_key(|&node| count(&known.led, node));
+        let load = |node: &NodeId| (known.full.contains(node), known.led.get(node));
+        let idlest = || fleet.leaders().min_by_key(load);
         if let Some(node) = self.primary.filter(|&it| fleet.is_cordoned(it)) {
             bail!("node {node} is cordoned; run `emberfs node uncordon {node}` first");
         }
         let me = cluster.config.node;
-        let spreads = self.spread
-            || (self.replicas.is_empty() && (fleet.is_cordoned(me) || fleet.is_client(me)));
+        let cannot_lead = fleet.is_cordoned(me) || fleet.is_client(me) || known.full.contains(&me);
+        let spreads = self.spread || (self.replicas.is_empty() && cannot_lead);
         let primary = self.primary.or_else(|| idlest().filter(|_| spreads));
         let primary = primary.unwrap_or(me);
         let copies = if self.replicas.is_empty() {
-            fleet.place(known.next, primary, |node| count(&known.held, node)).unwrap_or_default()
+            fleet
+                .place(volume, primary, |node| known.cost(fleet, primary, node))
+                .unwrap_or_default()
         } else {
             [&[primary], &self.replicas[..]].concat()
         };
@@ -474,4 +501,33 @@ fn finish(
     let Location { volume, path, primary, replicas, .. } = &location;
     let copies = format!("led by node {primary} with replicas on {}", list(replicas));
     Ok(Said(format!("{path} is volume {volume}, {copies}."), serde_json::to_value(&location)?))
+}
+
+#[test]
+fn commands_on_every_server_at_once_spread_the_copies_evenly() {
+    let member = |k: u32| emberfs_types::Member {
+        site: Some((k % 3).to_string()),
+        ..emberfs_types::Member::new(NodeId(k + 1), String::new())
+    };
+    let fleet = Fleet::new(&(0..24).map(member).collect::<Vec<_>>());
+    let (mut stored, mut commands) = (Vec::<Placement>::new(), BTreeMap::new());
+    // Each command lists the map when it starts, which is a little after the one before.
+    for turn in 0..64 {
+        for primary in fleet.active().filter(|it| (it.0..it.0 + 32).contains(&turn)) {
+            let known = commands.entry(primary).or_insert_with(|| {
+                let mut known = KnownVolumes::default();
+                stored.iter().for_each(|it| known.count(it));
+                known
+            });
+            let volume = VolumeId(stored.len() as u32);
+            let copies =
+                fleet.place(volume, primary, |it| known.cost(&fleet, primary, it)).unwrap();
+            let placement = Placement { volume, primary, copies, ..Placement::default() };
+            known.count_own(&placement);
+            stored.push(placement);
+        }
+    }
+    let held = |node| stored.iter().filter(|it| it.copies.contains(&node)).count();
+    let counts: Vec<_> = fleet.active().map(held).collect();
+    assert!(counts.iter().all(|it| it.abs_diff(96) <= 8), "{counts:?}");
 }

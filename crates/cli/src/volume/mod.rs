@@ -164,10 +164,10 @@ pub fn hand_over(paths: &[PathBuf], to: NodeId, is_dry_run: bool) -> Result<()> 
     for path in paths {
         let placement = cluster.placement(volume_of(&links::follow_existing(path)?)?.volume)?;
         ensure!(!placement.is_removed(), "{} has been removed", placement.path);
-        let target = Target::led_by(&fleet, &placement, to);
+        let target = Target::led_by(&fleet, &placement, None, to);
         moves.insert(placement.path.clone(), (placement, target));
     }
-    cluster.carry_out(moves.values().cloned().collect(), is_dry_run)?;
+    crate::moves::carry_out(&cluster, moves.values().cloned().collect(), is_dry_run)?;
     // The map shows only that the node has claimed the volume. An answer shows that it serves it.
     for path in moves.keys().filter(|_| !is_dry_run) {
         wait_for("the new primary to answer", || File::open(cluster.path(path)).ok())

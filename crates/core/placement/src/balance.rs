@@ -3,11 +3,12 @@
 //! Every node leads as many volumes as the others, which is what the [`Leveler`](crate::Leveler) keeps to. Within that,
 //! busy volumes are swapped for quiet ones. Replicas are spread so that the disks fill evenly (`journal/balance.md`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use emberfs_types::{NodeId, Placement, VolumeId};
+use emberfs_types::{NodeId, Placement, ThinSeat, VolumeId};
 use serde::{Deserialize, Serialize};
 
+use crate::fleet::owner_of;
 use crate::{COPIES, Fleet};
 
 /// Where a volume should be.
@@ -30,34 +31,49 @@ pub enum Step {
 }
 
 impl Target {
-    /// The least change that has `primary` lead. If it holds no copy, it takes the place of one in
-    /// its own site or rack, or else of one that is unwanted, or else of a replica.
-    pub fn led_by(fleet: &Fleet, placement: &Placement, primary: NodeId) -> Self {
+    /// The least change that has `primary` lead. If it holds no copy, it takes the place of one in its own site or
+    /// rack, or else of a thin one, or of one that is unwanted, or of a replica. A thin copy counts where its owner is.
+    pub fn led_by(
+        fleet: &Fleet,
+        placement: &Placement,
+        seat: Option<ThinSeat>,
+        primary: NodeId,
+    ) -> Self {
         let mut copies = placement.copies.clone();
         copies.sort_by_key(|&node| {
-            let is_apart = !fleet.share_domain(node, primary);
-            (node != primary, is_apart, fleet.is_active(node), node == placement.primary)
+            let owner = owner_of(seat, node);
+            let is_apart = !fleet.share_domain(owner, primary);
+            let worth = (node == owner, fleet.is_active(node), node == placement.primary);
+            (node != primary, is_apart, worth)
         });
         copies[0] = primary;
         Self { volume: placement.volume, copies }
     }
 
-    /// What to do next, unless the volume has arrived. No step lowers the number of copies, and none
-    /// puts a second copy in a site unless the target has it so.
-    pub fn next_step(&self, fleet: &Fleet, placement: &Placement) -> Option<Step> {
+    /// What to do next, unless the volume has arrived. No step lowers the number of copies, and each
+    /// [keeps the sites apart](Fleet::keeps_sites_apart) if the target does.
+    pub fn next_step(
+        &self,
+        fleet: &Fleet,
+        placement: &Placement,
+        seat: Option<ThinSeat>,
+    ) -> Option<Step> {
         let Placement { primary, copies, .. } = placement;
         let missing = self.copies.iter().filter(|node| !copies.contains(node));
         let spare = copies.iter().filter(|&node| node != primary && !self.copies.contains(node));
-        let mut pairs = missing.flat_map(|&joining| spare.clone().map(move |&it| (it, joining)));
-        let keeps_sites = |&(leaving, joining): &(NodeId, NodeId)| {
-            copies.iter().all(|&node| node == leaving || !fleet.share_site(node, joining))
+        let pairs = missing.flat_map(|&joining| spare.clone().map(move |&it| (it, joining)));
+        let is_alone_in_site = |&(leaving, joining): &(NodeId, NodeId)| {
+            let mut staying = copies.iter().filter(|&&node| node != leaving);
+            staying.all(|&node| !fleet.share_site(owner_of(seat, node), joining))
         };
         let replace = |(leaving, joining)| Step::Replace { leaving, joining };
         // A primary that is to leave must first become a replica.
-        let successor = self.copies.iter().find(|node| copies.contains(node));
+        let is_full = |node: &&NodeId| copies.contains(node) && owner_of(seat, **node) == **node;
+        let successor = self.copies.iter().find(is_full);
         let handover = successor.filter(|&it| it != primary).copied().map(Step::HandOver);
-        let within_site = pairs.clone().find(keeps_sites).map(replace);
-        within_site.or(handover).or_else(|| pairs.next().map(replace))
+        let within_site = pairs.clone().find(is_alone_in_site).map(replace);
+        let any = || pairs.min_by_key(|&pair| !fleet.keeps_sites_apart(copies, seat, pair));
+        within_site.or(handover).or_else(|| any().map(replace))
     }
 }
 
@@ -76,6 +92,8 @@ pub struct Weights {
     pub bytes: BTreeMap<VolumeId, u64>,
     /// The size of each node's disks. A node that is left out is taken to have the median.
     pub disks: BTreeMap<NodeId, u64>,
+    /// The nodes that have no room. They keep their replicas, and get no others.
+    pub full: BTreeSet<NodeId>,
 }
 
 /// How full the nodes' disks would be.
@@ -145,8 +163,11 @@ pub fn rebalance(fleet: &Fleet, placements: &[Placement], weights: &Weights) -> 
     }
     let placements: Vec<_> = placements.iter().filter(|found| !found.is_removed()).collect();
     let primaries = spread_primaries(fleet, &placements);
-    let mut targets: Vec<_> =
-        placements.iter().zip(primaries).map(|(now, to)| Target::led_by(fleet, now, to)).collect();
+    let mut targets: Vec<_> = placements
+        .iter()
+        .zip(primaries)
+        .map(|(now, to)| Target::led_by(fleet, now, None, to))
+        .collect();
     let mut fill = Fill::new(fleet, weights, &targets);
     // Each change corrects a fault of placement or narrows a gap, so this ends. A swap makes a replica of a
     // primary's copy, which may then be better off elsewhere.
@@ -154,7 +175,10 @@ pub fn rebalance(fleet: &Fleet, placements: &[Placement], weights: &Weights) -> 
         || spread_load(fleet, &mut targets, weights)
     {}
     let moves = targets.into_iter().zip(placements);
-    moves.filter(|(target, now)| target.next_step(fleet, now).is_some()).map(|(to, _)| to).collect()
+    moves
+        .filter(|(target, now)| target.next_step(fleet, now, None).is_some())
+        .map(|(to, _)| to)
+        .collect()
 }
 
 fn spread_primaries(fleet: &Fleet, placements: &[&Placement]) -> Vec<NodeId> {
@@ -195,7 +219,12 @@ fn improve(fleet: &Fleet, target: &mut Target, fill: &mut Fill) -> Option<()> {
     (1..target.copies.len()).find_map(|slot| {
         let mut kept = target.copies.clone();
         let present = kept.remove(slot);
-        let cost = |node| Some(fill.cost(node, weight, present));
+        let cost = |node| {
+            let is_fit = node == present
+                || (!fill.weights.full.contains(&node)
+                    && fleet.keeps_sites_apart(&target.copies, None, (present, node)));
+            is_fit.then(|| fill.cost(node, weight, present))
+        };
         let best = fleet.choose(target.volume, &kept, cost).filter(|&best| best != present)?;
         target.copies[slot] = best;
         *fill.held.entry(present).or_default() -= weight;

@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
-use emberfs_types::{Member, MemberState, NodeId, VolumeId};
+use emberfs_types::{Member, MemberState, NodeId, ThinSeat, VolumeId};
 use siphasher::sip::SipHasher13;
 
 use crate::COPIES;
@@ -170,6 +170,26 @@ impl Fleet {
         self.share_site(one, other) || self.share_rack(one, other)
     }
 
+    /// Whether `joining` may get a full copy in place of `leaving`, which is one of `copies`. Two full copies in one
+    /// site could confirm writes alone, so no site gains a second, unless the operator has drained the one that it leaves.
+    ///
+    /// A thin copy counts in its owner's site, since the owner takes that seat back. Only the successor of its
+    /// neighbour may join it in its own site, because the seat would not know of any other.
+    pub fn keeps_sites_apart(
+        &self,
+        copies: &[NodeId],
+        seat: Option<ThinSeat>,
+        (leaving, joining): (NodeId, NodeId),
+    ) -> bool {
+        let staying = || copies.iter().filter(|&&it| it != leaving).map(|&it| owner_of(seat, it));
+        let shared = |node| staying().filter(|&it| self.share_site(it, node)).count();
+        let is_beside_thin =
+            |node| seat.is_some_and(|it| it.node != leaving && self.share_site(it.node, node));
+        let from = owner_of(seat, leaving);
+        self.lacks_active_site(from)
+            || (shared(joining) <= shared(from) && is_beside_thin(joining) <= is_beside_thin(from))
+    }
+
     /// The other active nodes of a node's site that are in its group. If there are none, as when the
     /// sites differ in size, some from the rest of that site.
     pub(crate) fn neighbours(&self, node: NodeId) -> Vec<NodeId> {
@@ -249,6 +269,11 @@ impl Fleet {
         }
         Some(copies)
     }
+}
+
+/// The node whose seat a member has. That is the member itself, unless it is thin.
+pub(crate) fn owner_of(seat: Option<ThinSeat>, member: NodeId) -> NodeId {
+    seat.filter(|it| it.node == member).map_or(member, |it| it.owner)
 }
 
 /// An arbitrary order, the same on every node.

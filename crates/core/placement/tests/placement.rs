@@ -46,7 +46,7 @@ fn settle_with(fleet: &Fleet, placements: &mut [Placement], weights: &Weights) -
     let mut copied = 0;
     for target in rebalance(fleet, placements, weights) {
         let placement = &mut placements[target.volume.0 as usize];
-        while let Some(step) = target.next_step(fleet, placement) {
+        while let Some(step) = target.next_step(fleet, placement, None) {
             match step {
                 Step::HandOver(successor) => placement.primary = successor,
                 Step::Replace { leaving, joining } => {
@@ -361,7 +361,7 @@ fn a_second_rebalance_by_load_and_bytes_moves_nothing_before_or_after_the_new_pr
         let bytes = before.iter().zip(before.iter().rev());
         let bytes = bytes.map(|(it, other)| (it.volume, skewed(other.volume) << 36)).collect();
         let disks = fleet.active().map(|node| (node, 75 << 40)).collect();
-        let mut weights = Weights { calls, bytes, disks };
+        let mut weights = Weights { calls, bytes, disks, ..Weights::default() };
         settle_with(&fleet, &mut placements, &weights);
         assert_eq!(rebalance(&fleet, &placements, &weights), []);
         for (old, _) in before.iter().zip(&placements).filter(|it| it.0.primary != it.1.primary) {
@@ -395,4 +395,15 @@ fn replicas_go_by_their_bytes_and_by_the_size_of_the_disks() {
         assert!(placements.iter().all(|it| is_in_three_racks(&fleet, it)));
         assert_eq!(rebalance(&fleet, &placements, &weights), []);
     }
+}
+
+#[test]
+fn a_rebalance_gives_no_copy_to_a_full_disk() {
+    let mut placements = populate(&Fleet::new(&members(4, 1)), 4, 24);
+    let mut members = members(6, 1);
+    members[4].is_cordoned = true;
+    let weights = Weights { full: [NodeId(5)].into(), ..Weights::default() };
+    settle_with(&Fleet::new(&members), &mut placements, &weights);
+    let held = |node| placements.iter().filter(|it| it.copies.contains(&NodeId(node))).count();
+    assert!(held(5) == 0 && held(6) >= 14, "{} and {}", held(5), held(6));
 }

@@ -452,7 +452,7 @@ fn no_step_of_a_rebalance_puts_two_copies_in_one_site() {
         let fleet = Fleet::new(&members(after));
         for target in rebalance(&fleet, &placements, &Weights::default()) {
             let placement = &mut placements[target.volume.0 as usize];
-            while let Some(step) = target.next_step(&fleet, placement) {
+            while let Some(step) = target.next_step(&fleet, placement, None) {
                 take(placement, step);
                 assert!(is_in_every_site(&placement.copies), "{step:?} toward {target:?}");
             }
@@ -472,7 +472,7 @@ fn rebalancing_a_fleet_that_has_been_given_sites_puts_a_copy_in_each() {
     assert!(!placements.iter().all(|it| is_in_every_site(&it.copies)));
     for target in rebalance(&fleet, &placements, &Weights::default()) {
         let placement = &mut placements[target.volume.0 as usize];
-        while let Some(step) = target.next_step(&fleet, placement) {
+        while let Some(step) = target.next_step(&fleet, placement, None) {
             take(placement, step);
         }
     }

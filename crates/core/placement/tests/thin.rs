@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use emberfs_placement::{Fleet, Leveler, Order, Planner, Step, successor};
+use emberfs_placement::{Fleet, Leveler, Order, Planner, Step, Target, successor};
 use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus, WaitingFor};
-use emberfs_types::{Instant, Member, MemberState, NodeId, Position, ThinSeat, VolumeId};
+use emberfs_types::{
+    Instant, Member, MemberState, NodeId, Placement, Position, ThinSeat, VolumeId,
+};
 
 const V: VolumeId = VolumeId(1);
 const THIN_AFTER: u64 = 60;
@@ -289,4 +291,32 @@ fn a_primary_makes_a_few_thin_copies_at_a_time_and_rebuilds_none_that_wait() {
     }
     assert_eq!(decide(2 * GRACE, &copies), []);
     assert!(matches!(decide(2 * GRACE, &copies[1..])[..], [Order::Lend { .. }]));
+}
+
+#[test]
+fn no_move_beside_a_thin_copy_puts_two_full_copies_in_one_site() {
+    let fleet = Fleet::new(&Primary::new(12, true).members);
+    let others = || fleet.active().filter(|it| ![A, B, C].contains(it));
+    let starts = others().flat_map(|thin| [(thin, A), (thin, C)]);
+    for ((thin, primary), to) in starts.flat_map(|it| others().map(move |to| (it, to))) {
+        let lent = ThinSeat { node: thin, owner: B, horizon: Position::default(), neighbour: None };
+        let (mut seat, copies) = (Some(lent), vec![A, thin, C]);
+        let mut placement = Placement { primary, copies, ..Placement::default() };
+        let target = Target::led_by(&fleet, &placement, seat, to);
+        while let Some(step) = target.next_step(&fleet, &placement, seat).filter(|_| to != thin) {
+            match step {
+                Step::HandOver(successor) => placement.primary = successor,
+                Step::Replace { leaving, joining } => {
+                    let is_allowed =
+                        |it| fleet.keeps_sites_apart(&placement.copies, seat, (it, joining));
+                    assert!(placement.copies.iter().all(|&it| is_allowed(it) == (it == leaving)));
+                    *placement.copies.iter_mut().find(|it| **it == leaving).unwrap() = joining;
+                    seat = seat.filter(|it| it.node != leaving);
+                }
+            }
+            let owners = placement.copies.iter().map(|&it| if it == thin { B } else { it });
+            assert_eq!(owners.map(|it| 1 << site(it)).sum::<u32>(), 7, "{step:?} in {target:?}");
+            assert_ne!(placement.primary, thin);
+        }
+    }
 }

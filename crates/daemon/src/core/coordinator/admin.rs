@@ -107,6 +107,10 @@ impl Coordinator {
             Request::Step { volume, primary, step } => {
                 self.order_step(volume, primary, step).map(|()| Response::Done)
             }
+            Request::Chosen(volume, primary) => {
+                self.send(primary, Control::Chosen(volume));
+                Ok(Response::Done)
+            }
             Request::Scrub { id, volume, primary, mb_per_second } => {
                 self.scrubs.note_asked(id);
                 let order = ScrubRequest { id, volume, at: Index(0), mb_per_second };

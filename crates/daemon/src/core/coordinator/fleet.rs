@@ -273,6 +273,9 @@ impl Coordinator {
         if self.members.fleet.state(to).is_some_and(|it| it != MemberState::Active) {
             return Err(format!("node {to} is not active"));
         }
+        if let Step::Replace { leaving, joining } = step {
+            self.expect_sites_apart(volume, leaving, joining)?;
+        }
         let begun = self.common.mailboxes.ask(ShardId::of(volume), move |shard| match step {
             Step::HandOver(to) => shard.engine().move_volume(volume, to),
             Step::Replace { leaving, joining } => {
@@ -291,6 +294,29 @@ impl Coordinator {
             Err(refusal) => debug!(%volume, ?step, "cannot move: {refusal}"),
         }
         begun.map_err(|refusal| refusal.to_string())
+    }
+
+    /// A command goes by the map, which may be old, and which does not say which copy is thin.
+    fn expect_sites_apart(
+        &self,
+        volume: VolumeId,
+        leaving: NodeId,
+        joining: NodeId,
+    ) -> Result<(), String> {
+        let copies = self.common.mailboxes.ask(ShardId::of(volume), |it| it.engine().copies());
+        let copy = copies.iter().find(|it| it.volume == volume);
+        let copy = copy.ok_or_else(|| Refusal::NotPrimary.to_string())?;
+        // The copies must not change between this check and the step.
+        if let Some(node) = copy.joining {
+            return Err(Refusal::Busy(node).to_string());
+        }
+        let replicas = copy.replicas.iter().map(|it| it.node);
+        let members: Vec<_> = replicas.chain([self.about.config.node]).collect();
+        if self.members.fleet.keeps_sites_apart(&members, copy.thin_seat, (leaving, joining)) {
+            Ok(())
+        } else {
+            Err(format!("node {joining}'s site has a copy already"))
+        }
     }
 
     /// The copies of all shards, in order of volume.
