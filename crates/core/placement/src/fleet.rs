@@ -23,6 +23,10 @@ const GROUP_MAX: usize = 12;
 const OF_ONE_SITE_MAX: usize = 16;
 /// So a full group spans six racks, or eight in each site, and has somewhere to rebuild after losing one.
 const OF_ONE_RACK_MAX: usize = 2;
+/// A shortlist has this many nodes, and no more than [`SHORTLISTED_OF_DOMAIN`] of one site or rack. So it has some
+/// that are up although two of those are down.
+const SHORTLISTED: usize = 32;
+const SHORTLISTED_OF_DOMAIN: usize = 12;
 
 /// The members, by site, rack and group.
 #[derive(Clone, Debug, Default)]
@@ -43,6 +47,15 @@ struct Location {
     is_given_up: bool,
     is_cordoned: bool,
     is_client: bool,
+}
+
+impl Location {
+    fn clashes<'a>(&self, others: impl Iterator<Item = &'a Self>) -> [usize; 2] {
+        others.fold([0, 0], |[sites, racks], it| {
+            let shares_site = self.site.is_some() && it.site == self.site;
+            [sites + usize::from(shares_site), racks + usize::from(it.rack == self.rack)]
+        })
+    }
 }
 
 impl Fleet {
@@ -241,18 +254,40 @@ impl Fleet {
     ) -> Option<NodeId> {
         let home = kept.first().and_then(|&primary| self.group(primary));
         let rank = |&node: &NodeId| {
-            let Location { group, state, .. } = self.locations[&node];
-            let cost =
-                cost(node).filter(|_| state == MemberState::Active && !kept.contains(&node))?;
-            let clashes = [Self::share_site, Self::share_rack]
-                .map(|share| kept.iter().filter(|&&copy| share(self, copy, node)).count());
-            // A group that is short of racks always borrows from the same other one.
-            let distance = home.filter(|&home| home != group).map(|home| shuffle((home, group)));
-            Some((clashes, distance, cost, shuffle((volume, node)), node))
+            let cost = cost(node).filter(|_| self.is_active(node) && !kept.contains(&node))?;
+            let distance = distance(home, self.locations[&node].group);
+            Some((self.clashes(kept, node), distance, cost, shuffle((volume, node)), node))
         };
         let near = home.and_then(|home| self.groups[home].iter().filter_map(rank).min());
         let best = near.filter(|&(clashes, ..)| clashes == [0, 0]);
         best.or_else(|| self.locations.keys().filter_map(rank).min()).map(|(.., node)| node)
+    }
+
+    /// How many of the `kept` copies are in a node's site, and in its rack.
+    pub(crate) fn clashes(&self, kept: &[NodeId], node: NodeId) -> [usize; 2] {
+        let kept = kept.iter().filter_map(|it| self.locations.get(it));
+        self.locations.get(&node).map_or([0, 0], |location| location.clashes(kept))
+    }
+
+    /// The few nodes that are worth probing, before one is [chosen](Self::choose) to join the `kept` copies.
+    pub(crate) fn shortlist(&self, kept: &[NodeId]) -> Vec<NodeId> {
+        let home = kept.first().and_then(|&primary| self.group(primary));
+        let distances: Vec<_> = (0..self.groups.len()).map(|it| distance(home, it)).collect();
+        let places: Vec<_> = kept.iter().filter_map(|it| self.locations.get(it)).collect();
+        let rank = |(&node, it): (&NodeId, &Location)| {
+            let is_free = it.state == MemberState::Active && !kept.contains(&node);
+            let domain = it.site.unwrap_or(it.rack);
+            is_free.then(|| (it.clashes(places.iter().copied()), distances[it.group], node, domain))
+        };
+        let mut ranked: Vec<_> = self.locations.iter().filter_map(rank).collect();
+        ranked.sort_unstable();
+        let mut of_domain = BTreeMap::<_, usize>::new();
+        let admit = |(_, _, node, domain)| {
+            let taken = of_domain.entry(domain).or_default();
+            *taken += 1;
+            (*taken <= SHORTLISTED_OF_DOMAIN).then_some(node)
+        };
+        ranked.into_iter().filter_map(admit).take(SHORTLISTED).collect()
     }
 
     /// The copies of a new volume, the primary first, unless there are too few nodes. `held` says
@@ -274,6 +309,11 @@ impl Fleet {
 /// The node whose seat a member has. That is the member itself, unless it is thin.
 pub(crate) fn owner_of(seat: Option<ThinSeat>, member: NodeId) -> NodeId {
     seat.filter(|it| it.node == member).map_or(member, |it| it.owner)
+}
+
+/// Ranks a group, as seen from `home`. A group that is short of racks always borrows from the same other one.
+fn distance(home: Option<usize>, group: usize) -> Option<u64> {
+    home.filter(|&home| home != group).map(|home| shuffle((home, group)))
 }
 
 /// An arbitrary order, the same on every node.

@@ -4,7 +4,7 @@
 //! | | decides | runs |
 //! | --- | --- | --- |
 //! | [`Fleet`] | which node suits a copy | everywhere, from the map's members alone |
-//! | [`Planner`] | what to repair, lend or evacuate next | on each node, for the volumes that it leads |
+//! | [`Planner`] | what to repair, lend, separate or evacuate next | on each node, for the volumes that it leads |
 //! | [`Leveler`] | which primaries to hand over | on each node, with its peers |
 //! | [`rebalance`] | an even spread of everything | in the operator's command |
 //!

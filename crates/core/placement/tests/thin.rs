@@ -320,3 +320,57 @@ fn no_move_beside_a_thin_copy_puts_two_full_copies_in_one_site() {
         }
     }
 }
+
+#[test]
+fn an_owner_that_answers_but_cannot_take_its_seat_is_rebuilt_after_the_grace() {
+    for has_sites in [false, true] {
+        let mut primary = Primary::new(12, has_sites);
+        let seat = primary.lend(B);
+        primary.down.clear();
+        let began = primary.now;
+        let mut orders = std::iter::repeat_with(|| replacement(primary.next_order(GRACE))).take(30);
+        let (leaving, joining) = orders.find(|&(_, joining)| joining != B).unwrap();
+        assert_eq!((leaving, (primary.now - began).as_secs() / GRACE), (seat.node, 1));
+        primary.begin(joining);
+        assert_eq!(primary.next_order(GRACE), None);
+    }
+}
+
+#[test]
+fn a_seat_is_lent_during_any_full_copy_and_to_another_node() {
+    // The absent copy is being drained, or its thin copy fails during the rebuild.
+    for is_lent in [false, true] {
+        let mut primary = Primary::new(15, true);
+        let absent = if is_lent { primary.lend(B).node } else { B };
+        primary.members[1].state = MemberState::Draining;
+        let (_, full) = replacement(primary.next_order(1));
+        primary.begin(full);
+        primary.down.push(absent);
+        assert_eq!(primary.next_order(GRACE).unwrap().1, Order::Cancel(V, full));
+        primary.abandon();
+        primary.copy.unfinished = Some(full);
+        let order = primary.next_order(1);
+        assert!(matches!(order, Some((_, Order::Lend { joining, .. })) if joining != full));
+    }
+}
+
+#[test]
+fn a_thin_copy_leaves_its_primarys_site_if_the_copy_elsewhere_stays_slow() {
+    let mut primary = Primary::new(12, true);
+    primary.lose_site(B);
+    let (thin, horizon) = (NodeId(4), Position::default());
+    primary.copy.thin_seat = Some(ThinSeat { node: thin, owner: B, horizon, neighbour: Some(A) });
+    primary.copy.replicas[0] = ReplicaStatus { thin: true, ..replica(thin) };
+    let mut lag_for = |millis, seconds| {
+        primary.copy.replicas[1].lag = Duration::from_millis(millis);
+        primary.next_order(seconds)
+    };
+    assert_eq!((lag_for(200, THIN_AFTER / 2), lag_for(5, GRACE)), (None, None));
+    let order = lag_for(200, GRACE);
+    let Some((THIN_AFTER, Order::Lend { leaving, joining, neighbour, .. })) = order else {
+        panic!("{order:?}")
+    };
+    assert_eq!((leaving, site(joining), neighbour), (thin, site(C), Some(C)));
+    primary.begin(joining);
+    assert_eq!(primary.next_order(GRACE), None);
+}

@@ -70,6 +70,8 @@ pub enum Control {
     Chosen(VolumeId),
     /// Asks for a page of a list from a copy's index. The reply is [`Self::Usage`]. Version 5.
     WantsPage(emberfs_admin::usage::PageQuery),
+    /// Precedes [`Self::Heard`] if the sender has been asked about itself, and has no room for a copy. Version 6.
+    NoRoom,
 }
 
 #[test]

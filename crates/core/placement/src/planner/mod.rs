@@ -9,6 +9,8 @@
 //! So a lost site starts no rebuild: the other two have neither the room nor the bandwidth for it.
 //! They take [`thin`] copies instead.
 
+mod candidates;
+mod separation;
 mod thin;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,12 +20,9 @@ use std::time::Duration;
 use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
 use emberfs_types::{Instant, MemberState, NodeId, VolumeId};
 
-use crate::fleet::shuffle;
+use crate::fleet::{owner_of, shuffle};
 use crate::probes::Probes;
 use crate::{Fleet, Step};
-
-/// How long a node that failed to take a copy is passed over.
-const AVOID_TIME: Duration = Duration::from_secs(30);
 
 /// The grace for a volume with an unfinished copy, whose rebuild some planner has already waited for.
 const RESUME_GRACE: Duration = Duration::from_secs(5);
@@ -56,17 +55,18 @@ pub enum Order {
 /// A replacement that has been ordered.
 #[derive(Clone, Copy)]
 struct Rebuild {
-    /// The node whose recovery would make it needless.
+    /// The node whose recovery would make it needless, or the primary if there is none.
     leaving: NodeId,
     joining: NodeId,
     began: Instant,
     /// Whether the joining node has been seen to be away or sick since.
     has_lapsed: bool,
+    is_thin: bool,
 }
 
 impl Rebuild {
     const fn new(leaving: NodeId, joining: NodeId, began: Instant) -> Self {
-        Self { leaving, joining, began, has_lapsed: false }
+        Self { leaving, joining, began, has_lapsed: false, is_thin: false }
     }
 }
 
@@ -82,6 +82,10 @@ pub struct Planner {
     sick: BTreeSet<NodeId>,
     /// The replicas that have lost a slow disk, and since when. Their nodes' other copies are not affected.
     bare: BTreeMap<(VolumeId, NodeId), Instant>,
+    /// The owners that have failed to take a seat back, and since when. One that answers may still be bare, or too slow.
+    unseated: BTreeMap<(VolumeId, NodeId), Instant>,
+    /// The volumes whose commits wait for the one copy in another site, and from when until when that has been seen.
+    delayed: BTreeMap<VolumeId, Range<Instant>>,
     /// The nodes on which a new copy failed, and until when no other is placed there.
     avoided: BTreeMap<NodeId, Instant>,
     /// Those among them that failed to take their own seat back, although they were never away. Any other
@@ -90,43 +94,38 @@ pub struct Planner {
     building: BTreeMap<VolumeId, Rebuild>,
     /// From when until when each of these volumes waits to hear of its unfinished copy again.
     awaiting: BTreeMap<VolumeId, Range<Instant>>,
+    /// The nodes that are probed because they may soon be given a copy.
+    candidates: BTreeSet<NodeId>,
     probes: Probes,
 }
 
 impl Planner {
     /// A replica that has been unreachable, or has had a sick disk, for `grace` is replaced.
     pub fn new(node: NodeId, grace: Duration) -> Self {
-        let (failing, sick, bare, avoided, failed_owners, building, awaiting, probes) =
-            Default::default();
         Self {
             node,
             grace,
             thin_after: None,
-            failing,
-            sick,
-            bare,
-            avoided,
-            failed_owners,
-            building,
-            awaiting,
-            probes,
+            failing: BTreeMap::new(),
+            sick: BTreeSet::new(),
+            bare: BTreeMap::new(),
+            unseated: BTreeMap::new(),
+            delayed: BTreeMap::new(),
+            avoided: BTreeMap::new(),
+            failed_owners: BTreeSet::new(),
+            building: BTreeMap::new(),
+            awaiting: BTreeMap::new(),
+            candidates: BTreeSet::new(),
+            probes: Probes::default(),
         }
-    }
-
-    /// The nodes to ask now whether they are up. To be called after [`Self::decide`].
-    pub fn poll_probes(&mut self, now: Instant, fleet: &Fleet) -> BTreeSet<NodeId> {
-        self.probes.poll(now, self.failing.keys().flat_map(|&node| fleet.neighbours(node)))
-    }
-
-    /// Notes that a node has answered.
-    pub fn handle_answer(&mut self, now: Instant, node: NodeId) {
-        self.probes.handle_answer(now, node);
     }
 
     /// What to do now, given how this node's copies are. To be called a few times a second.
     pub fn decide(&mut self, now: Instant, fleet: &Fleet, copies: &[VolumeStatus]) -> Vec<Order> {
         let led: Vec<_> = copies.iter().filter(|copy| copy.role == RoleName::Primary).collect();
         self.observe(now, &led);
+        self.observe_seats(now, &led);
+        self.candidates = self.soon_wanted(now, fleet, &led);
         let awaited = copies.iter().flat_map(VolumeStatus::awaited_nodes);
         let given_up: BTreeSet<_> = awaited.filter(|&node| fleet.is_given_up(node)).collect();
         let mut orders: Vec<_> = given_up.into_iter().map(Order::GiveUp).collect();
@@ -169,28 +168,28 @@ impl Planner {
                 running.push(sound);
             }
         }
-        orders.extend(led.iter().filter_map(|copy| self.cancel_if_needless(now, fleet, copy)));
+        orders.extend(self.separate(now, fleet, &led, !running.is_empty() || !orders.is_empty()));
+        for copy in &led {
+            // A copy makes way for a loan only once that can begin.
+            let makes_way = loans < LOANS_MAX && self.delays_loan(now, fleet, copy);
+            loans += usize::from(makes_way);
+            let joining =
+                copy.joining.filter(|_| makes_way || self.delays_return(now, fleet, copy));
+            if let Some(joining) = joining.or_else(|| self.needless_copy(fleet, copy)) {
+                self.building.remove(&copy.volume);
+                orders.push(Order::Cancel(copy.volume, joining));
+            }
+        }
         orders
     }
 
-    fn cancel_if_needless(
-        &mut self,
-        now: Instant,
-        fleet: &Fleet,
-        copy: &VolumeStatus,
-    ) -> Option<Order> {
-        if let Some(joining) = copy.joining.filter(|&it| self.is_in_the_way(now, fleet, copy, it)) {
-            self.building.remove(&copy.volume);
-            return Some(Order::Cancel(copy.volume, joining));
-        }
+    /// The node of a new copy that has been ordered, if that is no longer wanted.
+    fn needless_copy(&self, fleet: &Fleet, copy: &VolumeStatus) -> Option<NodeId> {
         let Rebuild { leaving, joining, .. } = *self.building.get(&copy.volume)?;
         let has_recovered = copy.replicas.iter().any(|it| it.node == leaving && is_sound(it));
         let is_needless =
             has_recovered && !is_unwanted(fleet, leaving) && !self.failing.contains_key(&leaving);
-        (is_needless || is_unwanted(fleet, joining)).then(|| {
-            self.building.remove(&copy.volume);
-            Order::Cancel(copy.volume, joining)
-        })
+        (is_needless || is_unwanted(fleet, joining)).then_some(joining)
     }
 
     fn observe(&mut self, now: Instant, led: &[&VolumeStatus]) {
@@ -225,9 +224,11 @@ impl Planner {
             if copy.joining.is_some() {
                 self.building.insert(copy.volume, rebuild);
             } else if copy.replicas.iter().all(|it| it.node != rebuild.joining) {
-                self.avoided.insert(rebuild.joining, now + AVOID_TIME);
-                let owner = copy.thin_seat.filter(|_| !rebuild.has_lapsed).map(|seat| seat.owner);
-                self.failed_owners.extend(owner.filter(|&it| it == rebuild.joining));
+                self.avoid(now, rebuild.joining);
+                if copy.thin_seat.is_some_and(|seat| seat.owner == rebuild.joining) {
+                    self.unseated.entry((copy.volume, rebuild.joining)).or_insert(now);
+                    self.failed_owners.extend((!rebuild.has_lapsed).then_some(rebuild.joining));
+                }
                 let wait = self.grace.min((now - rebuild.began) / WAIT_SHARE);
                 self.awaiting
                     .extend((wait > RESUME_GRACE).then_some((copy.volume, now..now + wait)));
@@ -239,63 +240,66 @@ impl Planner {
         if copy.unfinished.is_some() { self.grace.min(RESUME_GRACE) } else { self.grace }
     }
 
-    /// Replaces the replica that most needs it, if any does and there is a node to take its place. A thin
-    /// copy is replaced once its owner would have been.
+    /// Whether a replica should give way to a full copy on another node. A thin one should once its owner would have.
+    fn is_due(&self, now: Instant, fleet: &Fleet, copy: &VolumeStatus, replica: NodeId) -> bool {
+        let owner = owner_of(copy.thin_seat, replica);
+        let key = (copy.volume, owner);
+        let since = [self.failing.get(&owner), self.bare.get(&key), self.unseated.get(&key)];
+        is_unwanted(fleet, owner)
+            || since.into_iter().flatten().any(|&since| now - since >= self.grace_for(copy))
+    }
+
+    /// Replaces the replica that most needs it, if any does and there is a node to take its place.
     fn rebuild(&mut self, now: Instant, fleet: &Fleet, copy: &VolumeStatus) -> Option<Order> {
-        let is_lost = |node| {
-            let since = [self.failing.get(&node), self.bare.get(&(copy.volume, node))];
-            since.into_iter().flatten().any(|&since| now - since >= self.grace_for(copy))
-        };
-        let owner_of =
-            |node| copy.thin_seat.filter(|it| it.node == node).map_or(node, |it| it.owner);
-        let is_due = |node| is_lost(node) || is_unwanted(fleet, node);
-        let mut due: Vec<_> = copy.replicas.iter().filter(|it| is_due(owner_of(it.node))).collect();
+        let mut due: Vec<_> =
+            members(copy).filter(|it| self.is_due(now, fleet, copy, it.node)).collect();
         due.sort_by_key(|replica| (replica.live, !replica.degraded));
-        let with_substitute = |it: &ReplicaStatus| {
-            Some((it.node, self.substitute(now, fleet, copy, it.node, owner_of(it.node))?))
-        };
+        let with_substitute =
+            |it: &ReplicaStatus| Some((it.node, self.substitute(now, fleet, copy, it.node)?));
         let (leaving, joining) = due.into_iter().find_map(with_substitute)?;
         if leaving == joining {
             return Some(Order::FillIn(copy.volume));
         }
-        self.building.insert(copy.volume, Rebuild::new(owner_of(leaving), joining, now));
+        let owner = owner_of(copy.thin_seat, leaving);
+        self.building.insert(copy.volume, Rebuild::new(owner, joining, now));
         Some(Order::Step(copy.volume, Step::Replace { leaving, joining }))
     }
 
-    fn may_take_a_copy(&self, node: NodeId) -> bool {
-        !self.failing.contains_key(&node) && !self.avoided.contains_key(&node)
-    }
-
-    /// The node that is to take the place of a replica, if there is one. `owner` is that replica, unless
-    /// it is thin. A thin one is itself the last choice, since it gets no whole packs.
+    /// The node that is to take the place of a replica, if there is one. A thin one is itself the last choice,
+    /// since it gets no whole packs.
     fn substitute(
         &self,
         now: Instant,
         fleet: &Fleet,
         copy: &VolumeStatus,
         leaving: NodeId,
-        owner: NodeId,
     ) -> Option<NodeId> {
-        let others = copy.replicas.iter().map(|it| it.node).filter(|&node| node != leaving);
-        let kept: Vec<_> = [self.node].into_iter().chain(others).collect();
+        let owner = owner_of(copy.thin_seat, leaving);
         let may_fill_in = leaving != owner;
         let choose = |is_allowed: &dyn Fn(NodeId) -> bool| {
-            let is_fit = |it| {
-                (it != leaving || may_fill_in)
-                    && copy.thin_seat.is_none_or(|seat| seat.owner != it)
-                    && self.may_take_a_copy(it)
+            let thin = copy.thin_seat.map(|seat| seat.node);
+            let is_beside_thin =
+                |it| leaving == owner && thin.is_some_and(|thin| fleet.share_domain(thin, it));
+            let cost = |it| {
+                usize::from(copy.unfinished != Some(it))
+                    + usize::from(it == leaving || is_beside_thin(it))
             };
-            let cost = |it| usize::from(copy.unfinished != Some(it)) + usize::from(it == leaving);
-            fleet.choose(copy.volume, &kept, |it| (is_fit(it) && is_allowed(it)).then(|| cost(it)))
+            let is_fit = |it| (it != leaving || may_fill_in) && is_allowed(it);
+            self.choose(fleet, copy, leaving, |it| is_fit(it).then(|| cost(it)))
         };
-        if fleet.lacks_active_site(owner) {
-            choose(&|_| true)
-        } else if is_unwanted(fleet, owner) || !self.failing.contains_key(&owner) {
-            choose(&|node| fleet.share_site(node, owner))
-        } else {
-            let up = self.probes.up_site(now, fleet.neighbours(owner), self.grace_for(copy))?;
+        if self.awaits_site(fleet, copy, owner) {
+            let up = self.probes.mostly_up(now, fleet.neighbours(owner), self.grace_for(copy))?;
             choose(&|node| up.contains(&node))
+        } else {
+            choose(&|node| fleet.lacks_active_site(owner) || fleet.share_site(node, owner))
         }
+    }
+
+    /// Whether a node's copy is rebuilt only once its site is known to be up.
+    fn awaits_site(&self, fleet: &Fleet, copy: &VolumeStatus, node: NodeId) -> bool {
+        let is_absent =
+            self.failing.contains_key(&node) || self.unseated.contains_key(&(copy.volume, node));
+        is_absent && !is_unwanted(fleet, node) && !fleet.lacks_active_site(node)
     }
 }
 
@@ -305,6 +309,11 @@ pub fn successor(copy: &VolumeStatus, is_willing: impl Fn(NodeId) -> bool) -> Op
     let sound = copy.replicas.iter().filter(|it| is_sound(it) && !it.thin && !it.straggler);
     let able = sound.filter(|it| is_willing(it.node));
     able.min_by_key(|it| (it.on_probation, shuffle((copy.volume, it.node)))).map(|it| it.node)
+}
+
+/// The replicas other than a new one.
+fn members(copy: &VolumeStatus) -> impl Iterator<Item = &ReplicaStatus> {
+    copy.replicas.iter().filter(|it| copy.joining != Some(it.node))
 }
 
 fn sound_replicas(copy: &VolumeStatus) -> usize {

@@ -46,6 +46,10 @@ impl Members {
         self.planner.handle_answer(now, node);
     }
 
+    pub fn handle_full(&mut self, node: NodeId, now: Instant) {
+        self.planner.handle_full(now, node);
+    }
+
     /// The nodes that have not been forgotten.
     pub fn expected(&self) -> Vec<NodeId> {
         let members = self.by_node.values().filter(|it| it.state != MemberState::Forgotten);

@@ -171,7 +171,12 @@ impl Coordinator {
     }
 
     pub(super) fn answer_probe(&self, asker: NodeId, missing: NodeId) {
-        if missing == self.about.config.node || self.hears(missing) {
+        let is_me = missing == self.about.config.node;
+        let lacks_room = || self.common.absence.is_some() || self.common.store.space().low;
+        if is_me && self.common.version.get() >= Version::V6 && lacks_room() {
+            self.send(asker, Control::NoRoom);
+        }
+        if is_me || self.hears(missing) {
             self.send(asker, Control::Heard(missing));
         }
     }

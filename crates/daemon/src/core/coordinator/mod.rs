@@ -321,6 +321,7 @@ impl Coordinator {
                 self.probes.handle_sighting(from, node, now());
                 self.members.handle_answer(node, now());
             }
+            Control::NoRoom => self.members.handle_full(from, now()),
             Control::WantsVolume(leads) => self.spare_volume(from, leads),
             Control::BeginScrub(order) => self.position_scrub(order, from),
             Control::TakeScrub(order, asker) => self.scrubs.note_taken(order.id, asker),
