@@ -151,6 +151,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 
 - [The map: a swap that nobody can hold up](map.md)
 - [A map that goes back in time](restoring.md)
+- [Finishing every repair](finishing-repairs.md)
 - [Placement, repair, and a node that does not notice the fleet](placement.md)
 - [The lease term as a setting](lease-term.md)
 - [Sites above racks](sites.md)

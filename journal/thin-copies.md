@@ -226,7 +226,7 @@ The first run lost none of 48,521, and its longest call took 3.10 s. But the ser
 | leads the volume, or is the caller | 118 | 213 |
 
 **So a slow disk misses the target of a fifth in one layout** (TH1). A takeover or the leveler can leave a volume with the full copy in T's site. By rule 11 each commit then waits for the third, and a flush of 100 ms makes it neither sick nor a straggler.
-Counting it as a straggler would hide the delay, but one site would then confirm mail alone for as long as that disk is slow. We kept the second site. Handing the volume to the slow node does not help, since its flush is needed either way. Moving T to the other site would, and was not built.
+Counting it as a straggler would hide the delay, but one site would then confirm mail alone for as long as that disk is slow. We kept the second site. Handing the volume to the slow node does not help, since its flush is needed either way. Moving T to the other site does, and [came later](bugs/th1-thin-copy-beside-its-primary.md).
 
 With four volumes a node, the engine threads filled the four cores, and one node took over 11 s to start. We stopped that run.
 

@@ -11,6 +11,7 @@ use emberfs_types::{JunctionStage, NodeId, ThinSeat, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::certificate;
+use crate::redundancy::is_being_repaired;
 use crate::status::Status;
 
 /// Above this, writers are being paced noticeably.
@@ -217,10 +218,17 @@ impl Status {
             [] => routes.is_empty() || routes.iter().any(|route| !route.unreachable),
             _ => copies.iter().any(|copy| copy.waiting_for.is_none()),
         };
-        let is_refused = self.is_forgotten
+        reaches_one
+            && !self.is_cut_off
+            && !self.is_refused()
+            && !self.placements.is_empty()
+            && !self.is_unmounted
+    }
+
+    fn is_refused(&self) -> bool {
+        self.is_forgotten
             || self.unsupported_protocol.is_some()
-            || self.keys.as_ref().is_some_and(|keys| keys.is_revoked);
-        reaches_one && !is_refused && !self.placements.is_empty() && !self.is_unmounted
+            || self.keys.as_ref().is_some_and(|keys| keys.is_revoked)
     }
 
     /// A volume's top directory within the cluster's namespace.
@@ -247,6 +255,11 @@ impl Status {
                 Health::Unavailable,
                 "This node has been forgotten, so its peers refuse it. Stop it, or enroll this server \
                  under a new number.",
+            ),
+            (
+                self.is_cut_off && !self.is_refused(),
+                Health::Unavailable,
+                "Calls on this node fail, since it reaches no volume. Check its network, and the other nodes.",
             ),
             (
                 self.is_unmounted,
@@ -387,7 +400,7 @@ impl Status {
         } else if is_behind && copy.waiting_for.is_none() {
             risks.push("This node's copy is catching up by itself.".into());
         }
-        if (copy.damaged_files > 0 || copy.has_lost_rows) && copy.unrepairable.is_none() {
+        if is_being_repaired(copy) {
             risks.push(
                 "Damaged blocks are being repaired from a peer. Check this node's disk.".into(),
             );
@@ -475,6 +488,9 @@ fn thin_seat(copy: &VolumeStatus) -> Option<String> {
             "Its node has no room for the old mail. Add a disk there, or a server"
         }
         _ if copy.fill_in.is_some() => "It is being made a full copy. Leave its node running",
+        RoleName::Primary if copy.owner_answers => {
+            "That node is up, and takes the seat back once it has caught up. If this lasts, run `emberfs status` there"
+        }
         RoleName::Primary => "So old mail has one copy less. Bring that node back",
         _ => return None,
     };

@@ -14,6 +14,7 @@ mod hypervisor;
 pub mod mounts;
 pub mod moves;
 mod protocol;
+pub mod redundancy;
 pub mod standby;
 mod status;
 pub mod summary;

@@ -53,6 +53,9 @@ pub struct Status {
     /// Whether the map has the node as cordoned.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_cordoned: bool,
+    /// Whether the node has no copy, and no two copies of any volume that it has tried answer it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cut_off: bool,
     /// Why the node does without its copies, if it does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub absence: Option<String>,

@@ -9,6 +9,7 @@ use emberfs_types::{AcceptedLoss, NodeId, ThinSeat, Timestamp, VolumeId, VolumeS
 use serde::{Deserialize, Serialize};
 
 use crate::health::{MAP_DOWN, MAP_NOT_LOADED, Problem};
+use crate::redundancy::OwnCopy;
 use crate::status::{Protections, Protocol, Rebuilds, Status};
 
 /// How long a peer may take to answer before it is among [`Summary::silent_peers`].
@@ -67,6 +68,9 @@ pub struct Summary {
     /// The volumes of which its copy or a replica lacks contents without a thin seat, as one does while it is filled in. Version 6.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unfilled: Vec<VolumeId>,
+    /// Its own copies. Release 0.6 leaves them out.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub own_copies: Vec<OwnCopy>,
     /// The new copies that it is filling.
     pub rebuilds: Rebuilds,
     /// For each copy, the time of the last erasure whose contents have left the node's store. A status lacks it.
@@ -136,6 +140,7 @@ impl From<&Status> for Summary {
                 .collect(),
             thin_seats: served.clone().filter_map(|it| Some((it.volume, it.thin_seat?))).collect(),
             unfilled: own.volumes.iter().filter(is_unfilled).map(|copy| copy.volume).collect(),
+            own_copies: own.volumes.iter().map(OwnCopy::from).collect(),
             accepted_losses: (served.clone())
                 .flat_map(|copy| copy.accepted_losses.iter().map(|&loss| (copy.volume, loss)))
                 .collect(),

@@ -190,15 +190,13 @@ impl Cluster {
     }
 }
 
-/// Stores a node's entry. Fails if the map has kept a later one instead.
-pub fn store_member(map: &dyn Map, member: &Member) -> Result<()> {
-    with_retries(|| map.set_member(member))?;
-    let is_alike =
-        |it: &Member| *it == Member { version: it.version, tenure: it.tenure, ..member.clone() };
+/// Stores a node's entry in place of the one that the command has read. Fails if the map has another by now.
+pub fn store_member(map: &dyn Map, read: Option<&Member>, changed: Member) -> Result<()> {
+    let changed = changed.replacing(read);
     ensure!(
-        with_retries(|| map.members())?.iter().any(is_alike),
+        with_retries(|| map.swap_member(read, &changed))?,
         "node {}'s entry in the map has been changed meanwhile; run this command again",
-        member.node
+        changed.node
     );
     Ok(())
 }
@@ -241,11 +239,13 @@ pub fn wait_for<T>(what: &str, mut poll: impl FnMut() -> Option<T>) -> Result<T>
 }
 
 #[test]
-fn a_change_of_a_node_fails_if_a_later_entry_has_overtaken_it() {
+fn a_change_of_a_node_fails_if_another_has_come_since_its_entry_was_read() {
     let dir = tempfile::tempdir().unwrap();
     let map = emberfs_map::Embedded::open(dir.path()).unwrap();
     let read = Member::new(NodeId(1), "mail1:7400".into());
-    store_member(&map, &Member { version: 2, ..read.clone() }).unwrap();
-    let draining = Member { state: emberfs_types::MemberState::Draining, ..read.clone() };
-    assert!(store_member(&map, &draining.replacing(Some(&read))).is_err());
+    store_member(&map, None, read.clone()).unwrap();
+    store_member(&map, Some(&read), Member { is_given_up: true, ..read.clone() }).unwrap();
+    assert!(store_member(&map, Some(&read), Member { is_cordoned: true, ..read.clone() }).is_err());
+    assert!(store_member(&map, None, read).is_err());
+    assert!(map.members().unwrap()[0].is_given_up);
 }

@@ -98,11 +98,12 @@ impl Report {
                 }
             }
         }
-        let served = survey.served();
+        let (served, redundancy) = (survey.served(), survey.redundancy());
         let judge = |placement: Placement| {
             let (primary, space) = served.get(&placement.volume).copied().unzip();
             let problems = reported.remove(&placement.volume).unwrap_or_default();
-            Volume::new(placement, primary, space.flatten(), &problems, &survey)
+            let unsound = redundancy.unsound(&placement).unwrap_or_default();
+            Volume::new(placement, primary, space.flatten(), &problems, &unsound, &survey)
         };
         let mut volumes: Vec<_> =
             placements.into_iter().filter(|it| !it.is_removed()).map(judge).collect();
@@ -342,6 +343,7 @@ impl Volume {
         primary: Option<NodeId>,
         space: Option<VolumeSpace>,
         reported: &[(NodeId, &Problem)],
+        unsound: &[NodeId],
         survey: &Survey,
     ) -> Self {
         let down: Vec<_> =
@@ -357,7 +359,7 @@ impl Volume {
             health = health.max(if is_primary { problem.health } else { Health::Degraded });
             problems.push(format!("Node {node} reports: {}", problem.what));
         }
-        if !down.is_empty() {
+        if !down.is_empty() || !unsound.is_empty() {
             health = health.max(Health::Degraded);
         }
         if problems.is_empty() && !down.is_empty() {
@@ -365,6 +367,10 @@ impl Volume {
             problems.push(format!("Its copies on these nodes are down: {nodes}. Start them."));
         } else if problems.is_empty() && primary.is_none() {
             problems.push("No node serves it. If that lasts, see the logs of its copies.".into());
+        } else if problems.is_empty() && !unsound.is_empty() {
+            let nodes = list(unsound);
+            problems
+                .push(format!("Its copies on these nodes are behind or on a sick disk: {nodes}."));
         }
         Self {
             id: volume,

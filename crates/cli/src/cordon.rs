@@ -69,7 +69,7 @@ fn find(members: &[Member], node: NodeId) -> Result<&Member> {
 }
 
 fn set(cluster: &Cluster, member: &Member, is_cordoned: bool) -> Result<()> {
-    store_member(&*cluster.map, &Member { is_cordoned, ..member.clone() }.replacing(Some(member)))
+    store_member(&*cluster.map, Some(member), Member { is_cordoned, ..member.clone() })
 }
 
 fn led_by(cluster: &Cluster, node: NodeId) -> Result<Vec<Placement>> {

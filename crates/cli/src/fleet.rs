@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use emberfs_admin::redundancy::Stake;
 use emberfs_admin::{self as admin, Request};
 use emberfs_placement::{COPIES, Fleet, Weights};
 use emberfs_types::{Member, MemberState, NodeId, Placement};
@@ -208,12 +209,30 @@ impl Subject {
         );
         let mut held = Vec::new();
         if state != MemberState::Active {
-            held = held_by(&cluster, node)?;
+            let volumes = if member.is_client { Vec::new() } else { cluster.volumes()? };
+            // A drain finds the lent seats as it goes, and need not wait for a survey.
+            let asked =
+                if self.dry_run || state == MemberState::Forgotten { &members[..] } else { &[] };
+            let redundancy = Survey::take(&cluster.config, asked)?.redundancy();
+            let with = |stakes: &[Stake]| -> Vec<_> {
+                volumes
+                    .iter()
+                    .filter(|it| stakes.contains(&redundancy.stake(it, node)))
+                    .cloned()
+                    .collect()
+            };
+            held = with(&[Stake::Member, Stake::Owner]);
             ensure!(
                 held.is_empty() || may_hold_copies,
                 "node {node} holds {} copies; drain it first, or give --abandon-copies",
                 held.len()
             );
+            if let Some(Placement { path, .. }) = with(&[Stake::Unknown]).first() {
+                ensure!(
+                    may_hold_copies,
+                    "node {node} may have lent its seat in {path}, whose copies do not answer; start them, or give --abandon-copies"
+                );
+            }
             if state == MemberState::Forgotten && !held.is_empty() {
                 admin::ask(&or_only_mount(self.mount.as_deref())?, &Request::CheckDown(node))?;
             }
@@ -231,8 +250,7 @@ impl Subject {
             print(&format!("Node {node} would be {word}."));
             return Ok(());
         }
-        let changed = Member { state, ..member.clone() }.replacing(Some(member));
-        store_member(&*cluster.map, &changed)?;
+        store_member(&*cluster.map, Some(member), Member { state, ..member.clone() })?;
         print_with(&format!("Node {node} is {word}."), json!({ "node": node, "state": state }));
         if state == MemberState::Forgotten {
             print(&format!(
@@ -242,6 +260,7 @@ impl Subject {
         if state == MemberState::Active {
             return Ok(());
         }
+        held.retain(|it| it.copies.contains(&node));
         follow_moves(&cluster, node, held)?;
         follow_late_copies(&cluster, node, state)
     }
@@ -254,17 +273,19 @@ fn follow_late_copies(cluster: &Cluster, node: NodeId, state: MemberState) -> Re
     let (mut reported, mut awaited, mut unheard) = (None, None, BTreeMap::new());
     loop {
         // A primary knows of a new copy before the map does, so it is asked first.
-        let survey = Survey::take(&cluster.config, &cluster.members()?)?;
+        let survey = survey_during_drain(cluster, node)?;
         let source = survey.answers().find(|it| it.1.replica_nodes.contains(&node)).map(|it| it.0);
-        let mut owned = survey.thin_seats().into_iter().filter(|(_, seat)| seat.owner == node);
-        // A seat forgets its owner when its thin copy begins to be filled in, so any such seat may be this node's.
-        let volumes = cluster.volumes()?;
-        let unfilled = volumes.iter().find(|it| survey.is_unfilled(it));
-        let held = held_by(cluster, node)?;
+        let (volumes, redundancy) = (cluster.volumes()?, survey.redundancy());
+        let owned = volumes.iter().find(|it| {
+            redundancy.stake(it, node) == Stake::Owner && redundancy.is_served(it.volume)
+        });
+        // Before version 6, a seat forgets its owner when its thin copy begins to be filled in.
+        let unfilled = volumes.iter().find(|it| redundancy.is_unfilled(it));
+        let held: Vec<_> = volumes.iter().filter(|it| it.copies.contains(&node)).cloned().collect();
         let earlier = std::mem::take(&mut unheard);
         if !held.is_empty() {
             follow_moves(cluster, node, held)?;
-        } else if let Some((volume, _)) = owned.next() {
+        } else if let Some(Placement { volume, .. }) = owned {
             if reported.replace(node) != Some(node) {
                 print(&format!(
                     "Waiting for full copies to replace the thin ones in node {node}'s seats, as in volume {volume}. \
@@ -285,8 +306,8 @@ fn follow_late_copies(cluster: &Cluster, node: NodeId, state: MemberState) -> Re
             }
             thread::sleep(SURVEY_EVERY);
         } else {
-            let (served, mut unserved) = (survey.served(), volumes);
-            unserved.retain(|it| !served.contains_key(&it.volume));
+            let mut unserved = volumes;
+            unserved.retain(|it| !redundancy.is_served(it.volume));
             // The peers refuse a forgotten node, so no copy reaches it.
             if unserved.is_empty() || state == MemberState::Forgotten {
                 return Ok(());
@@ -305,8 +326,14 @@ fn follow_late_copies(cluster: &Cluster, node: NodeId, state: MemberState) -> Re
     }
 }
 
-fn held_by(cluster: &Cluster, node: NodeId) -> Result<Vec<Placement>> {
-    Ok(cluster.volumes()?.into_iter().filter(|it| it.copies.contains(&node)).collect())
+/// Surveys the nodes, unless another command has ended the drain of `node`.
+fn survey_during_drain(cluster: &Cluster, node: NodeId) -> Result<Survey> {
+    let members = cluster.members()?;
+    ensure!(
+        !members.iter().any(|it| it.node == node && it.state == MemberState::Active),
+        "another command has made node {node} active again"
+    );
+    Survey::take(&cluster.config, &members)
 }
 
 /// Waits until these volumes have left the node. Fails if all that remain stay without a primary,
@@ -315,7 +342,7 @@ fn follow_moves(cluster: &Cluster, node: NodeId, mut held: Vec<Placement>) -> Re
     let (total, mut checked, mut unserved) = (held.len(), Instant::now(), BTreeSet::new());
     while !held.is_empty() {
         if checked.elapsed() >= CHECK_EVERY {
-            let served = Survey::take(&cluster.config, &cluster.members()?)?.served();
+            let served = survey_during_drain(cluster, node)?.served();
             let earlier = std::mem::take(&mut unserved);
             unserved.extend(held.iter().map(|it| it.volume).filter(|it| !served.contains_key(it)));
             let is_stuck =

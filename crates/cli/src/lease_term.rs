@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use emberfs_types::{LeaseTerm, LeaseTermChange, Member};
 
-use crate::cluster::{Cluster, with_retries};
+use crate::cluster::{Cluster, store_member, with_retries};
 use crate::output::print_with;
 use crate::status::or_only_mount;
 
@@ -57,8 +57,7 @@ fn store(cluster: &Cluster, term: LeaseTerm) -> Result<()> {
     let change = LeaseTermChange { serial: last.map_or(1, |it| it.serial.saturating_add(1)), term };
     let own = members.iter().find(|it| it.node == cluster.config.node);
     let own = own.context("the map has no entry for this node; run the command on another")?;
-    let changed = Member { lease_term: Some(change), ..own.clone() }.replacing(Some(own));
-    with_retries(|| cluster.map.set_member(&changed))
+    store_member(&*cluster.map, Some(own), Member { lease_term: Some(change), ..own.clone() })
 }
 
 #[test]

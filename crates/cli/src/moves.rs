@@ -277,3 +277,21 @@ fn facts(path: &str, Target { volume, copies }: &Target) -> serde_json::Value {
 fn describe(target: &Target) -> String {
     format!("led by node {} with replicas on {}", target.copies[0], list(&target.copies[1..]))
 }
+
+#[test]
+fn a_move_is_planned_again_if_a_repair_has_replaced_a_copy_that_it_was_to_keep() {
+    let member = |node| emberfs_types::Member::new(NodeId(node), String::new());
+    let fleet = Fleet::new(&[1, 2, 3, 4, 5].map(member));
+    let entry = |copies: [u32; 3]| Placement {
+        primary: NodeId(1),
+        copies: copies.map(NodeId).into(),
+        ..Placement::default()
+    };
+    let target = Target::led_by(&fleet, &entry([1, 2, 3]), None, NodeId(4));
+    let mut planned = Move::new(entry([1, 2, 3]), target);
+    assert!(planned.target.copies.contains(&NodeId(3)));
+    planned.observe(entry([1, 2, 5]));
+    assert!(planned.is_overtaken);
+    planned.plan_again(&fleet, None);
+    assert_eq!(planned.destinations().collect::<Vec<_>>(), [NodeId(4)]);
+}

@@ -1,7 +1,7 @@
 //! `emberfs ok-to-stop` and `emberfs give-up`: which copies each volume would have left without the given nodes.
 //!
-//! Both ask every node which copies of the volumes that it serves are sound. A volume whose primary
-//! does not answer has none, so doubt always counts against the operator's request.
+//! Both survey every node, and judge by [`emberfs_admin::redundancy`]. A volume whose primary does not answer
+//! has no sound copy, so doubt always counts against the operator's request.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
@@ -22,8 +22,6 @@ use crate::status::or_only_mount;
 use crate::survey::{SURVEYS_OF_CUT, Survey};
 use crate::{list, node_id, print};
 
-/// How many copies a volume needs to commit.
-const QUORUM: usize = 2;
 const POLL: Duration = Duration::from_secs(1);
 /// How many volumes a refusal names.
 const SHOWN_MAX: usize = 10;
@@ -122,26 +120,9 @@ impl Scope {
 
 /// Describes the volumes that have a copy on the `lost` nodes and no sound quorum elsewhere, if any do.
 fn exposure(volumes: &[Placement], survey: &Survey, lost: &BTreeSet<NodeId>) -> Option<String> {
-    let reports = survey.answers().flat_map(|(node, summary)| {
-        summary.sound_copies.iter().map(move |(volume, sound)| ((*volume, node), sound))
-    });
-    let reports: BTreeMap<_, _> = reports.collect();
-    let describe = |Placement { volume, path, primary, copies, .. }: &Placement| {
-        let others: Vec<_> = copies.iter().filter(|node| !lost.contains(node)).collect();
-        let why = if others.len() == copies.len() {
-            return None;
-        } else if others.len() < QUORUM {
-            format!("{} of its copies are there", copies.len() - others.len())
-        } else if let Some(sound) = reports.get(&(*volume, *primary)) {
-            // A primary takes a moment to notice that a replica has gone.
-            let is_up = |node: NodeId| survey.of(node).is_some_and(Result::is_ok);
-            let unsound = others.into_iter().find(|&&it| !(sound.contains(&it) && is_up(it)))?;
-            format!("its copy on node {unsound} is down, behind or on a sick disk")
-        } else {
-            format!("node {primary} does not report that it serves it")
-        };
-        Some(format!("{path}: {why}"))
-    };
+    let redundancy = survey.redundancy();
+    let describe =
+        |it: &Placement| Some(format!("{}: {}", it.path, redundancy.risk_without(it, lost)?));
     let exposed: Vec<_> = volumes.iter().filter_map(describe).collect();
     let mut text = format!("{} of the volumes would lack two sound copies:", exposed.len());
     for line in exposed.iter().take(SHOWN_MAX) {
@@ -325,15 +306,14 @@ impl GiveUp {
         expect_of_all(&peers, &survey, Summary::reaches_map)?;
         let mut stored = Vec::new();
         for member in members.iter().filter(|it| lost.contains(&it.node) && !it.is_given_up) {
-            let given_up = Member { is_given_up: true, ..member.clone() }.replacing(Some(member));
-            store_member(&*cluster.map, &given_up)
+            let given_up = Member { is_given_up: true, ..member.clone() };
+            store_member(&*cluster.map, Some(member), given_up)
                 .context("only some of the nodes have been given up; run the command again")?;
-            stored.push(given_up);
+            stored.push(member.node);
         }
         let outcome = await_bars(cluster, &peers, &lost);
-        for member in stored.iter().filter(|_| outcome.is_err()) {
-            let withdrawn = Member { is_given_up: false, ..member.clone() }.replacing(Some(member));
-            store_member(&*cluster.map, &withdrawn)
+        for &node in stored.iter().filter(|_| outcome.is_err()) {
+            with_retries(|| cluster.map.withdraw_give_up(node))
                 .context("not every node has heard of the give-up; run the command again")?;
         }
         outcome

@@ -159,7 +159,7 @@ impl Arguments {
             members.iter().try_for_each(|it| self.discard_stale_note(it))?;
             let was_cordoned = |node| members.iter().any(|it| it.node == node && it.is_cordoned);
             let in_step = members.iter().filter(|it| step.iter().any(|of| of.node == it.node));
-            for member in in_step.filter(|it| self.cordon && !it.is_cordoned) {
+            for member in in_step.filter(|it| self.cordon && !it.is_cordoned && !it.is_client) {
                 let note = self.cordon_note(member);
                 let version = (member.version + 1).to_string();
                 fs::write(&note, version)

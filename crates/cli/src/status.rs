@@ -340,7 +340,7 @@ impl Report {
     fn copies(&self) -> String {
         let mut copies: Vec<_> = self.node.engine.replication.volumes.iter().collect();
         if copies.is_empty() {
-            return "\nIt holds no copies, and forwards every call.\n".into();
+            return "\nIt has no seat, and forwards every call. `emberfs node list` counts the copies whose seats are lent.\n".into();
         }
         copies.sort_by_cached_key(|copy| {
             let first = self.problems.iter().position(|p| p.volumes.contains(&copy.volume));

@@ -6,12 +6,11 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Context, Result};
+use emberfs_admin::redundancy::Redundancy;
 use emberfs_admin::summary::Summary;
 use emberfs_admin::{Config, load_tls};
 use emberfs_net::Querier;
-use emberfs_types::{
-    ClusterId, Member, MemberState, NodeId, Placement, ThinSeat, VolumeId, VolumeSpace,
-};
+use emberfs_types::{ClusterId, Member, MemberState, NodeId, ThinSeat, VolumeId, VolumeSpace};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::keys::Issuer;
@@ -114,11 +113,9 @@ impl Survey {
         by_node.flatten().collect()
     }
 
-    /// Whether a volume is served while a copy with a full seat lacks contents.
-    pub fn is_unfilled(&self, Placement { volume, copies, .. }: &Placement) -> bool {
-        let members = || copies.iter().filter_map(|&node| self.of(node)?.as_ref().ok());
-        members().any(|it| it.unfilled.contains(volume))
-            && members().any(|it| it.serves.iter().any(|(served, _)| served == volume))
+    /// What the answers say of each volume's copies.
+    pub fn redundancy(&self) -> Redundancy {
+        Redundancy::new(self.answers())
     }
 
     /// The seats that thin copies have, in the volumes whose primaries have answered.

@@ -437,8 +437,8 @@ impl Map for Etcd {
         Ok(self.scan(VOLUMES, 0, None, 0)?.into_iter().filter_map(Entry::placement).collect())
     }
 
-    fn set_member(&self, node: &emberfs_types::Member) -> Result<(), Error> {
-        let key = self.key(NODES, node.node.0);
+    fn update_member(&self, node: NodeId, change: &crate::MemberChange<'_>) -> Result<bool, Error> {
+        let key = self.key(NODES, node.0);
         let era = self.known_era()?;
         // Each further round means that somebody else has written the entry.
         loop {
@@ -446,9 +446,9 @@ impl Map for Etcd {
             let stored = reply.kvs().first();
             let found = stored.map(|it| self.decode(it, Era(0))).transpose()?;
             let found = found.flatten().and_then(Entry::member);
-            let node = &node.merged(found.as_ref());
+            let Some(node) = &change(found.as_ref()) else { return Ok(false) };
             if found.as_ref() == Some(node) {
-                return Ok(());
+                return Ok(true);
             }
             let is_takeover =
                 found.as_ref().is_some_and(|it| it.tenure.is_some() && it.tenure != node.tenure);
@@ -459,7 +459,7 @@ impl Map for Etcd {
             puts.extend(is_takeover.then(|| TxnOp::put(self.tenures_key(), "", None)));
             let txn = Txn::new().when([unchanged]).and_then(puts);
             if self.call(async |mut client| client.txn(txn).await)?.succeeded() {
-                return Ok(());
+                return Ok(true);
             }
         }
     }

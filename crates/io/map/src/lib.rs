@@ -93,6 +93,9 @@ impl From<emberfs_replication::JournalBehind> for Error {
 /// Gives the positions that are to replace those which a watermark has.
 pub type Raise<'a> = dyn Fn(StoredPositions) -> Result<StoredPositions, Error> + 'a;
 
+/// Gives the entry that is to replace a node's present one, if any is. It is called again if another writer wins.
+pub type MemberChange<'a> = dyn Fn(Option<&Member>) -> Option<Member> + 'a;
+
 /// The outcome of each request of a batch, in order, unless the batch has failed as a whole.
 pub type Batch<T> = Result<Vec<Result<T, Error>>, Error>;
 
@@ -167,8 +170,30 @@ pub trait Map: Send + Sync {
     /// Every placement, in order of volume.
     fn list(&self) -> Result<Vec<Placement>, Error>;
 
-    /// Stores a node's entry, [merged](Member::merged) with the one that the map has.
-    fn set_member(&self, member: &Member) -> Result<(), Error>;
+    /// Changes a node's entry atomically. Returns false, and changes nothing, if `change` refuses.
+    fn update_member(&self, node: NodeId, change: &MemberChange<'_>) -> Result<bool, Error>;
+
+    /// Stores a node's entry, [merged](Member::merged) with the one that the map has. That is for putting an
+    /// entry back. It would undo another writer's change of the same version.
+    fn set_member(&self, member: &Member) -> Result<(), Error> {
+        self.update_member(member.node, &|found| Some(member.merged(found))).map(drop)
+    }
+
+    /// Stores `new` if the node's entry is still `old`, apart from its tenure. Returns whether the map has `new` now.
+    fn swap_member(&self, old: Option<&Member>, new: &Member) -> Result<bool, Error> {
+        let plain = |entry: Option<&Member>| entry.map(|it| Member { tenure: None, ..it.clone() });
+        self.update_member(new.node, &|found| {
+            [plain(old), plain(Some(new))].contains(&plain(found)).then(|| new.merged(found))
+        })
+    }
+
+    /// Ends a node's give-up, and leaves the rest of its entry as it is. Returns whether it was given up.
+    fn withdraw_give_up(&self, node: NodeId) -> Result<bool, Error> {
+        self.update_member(node, &|found| {
+            let own = found.filter(|it| it.is_given_up)?;
+            Some(Member { is_given_up: false, ..own.clone() }.replacing(found))
+        })
+    }
 
     /// Every member, in order of node.
     fn members(&self) -> Result<Vec<Member>, Error>;

@@ -35,8 +35,12 @@ impl Map for Counting {
         self.map.list()
     }
 
-    fn set_member(&self, member: &Member) -> Result<(), Error> {
-        self.map.set_member(member)
+    fn update_member(
+        &self,
+        node: NodeId,
+        change: &emberfs_map::MemberChange<'_>,
+    ) -> Result<bool, Error> {
+        self.map.update_member(node, change)
     }
 
     fn members(&self) -> Result<Vec<Member>, Error> {

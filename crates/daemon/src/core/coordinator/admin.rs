@@ -206,6 +206,7 @@ impl Coordinator {
             lacks_gate: false,
             is_forgotten: self.members.is_forgotten(self.about.config.node),
             is_cordoned: self.members.is_cordoned(self.about.config.node),
+            is_cut_off: self.reach.is_cut_off() && engine.replication.volumes.is_empty(),
             confirm_within: self.about.config.confirm_within(),
             detects_pauses: matches!(self.about.config.pause_count(), Some(Ok(_))),
             is_unmounted: emberfs_admin::mounts::leads_to(&self.about.config.mount, &runtime_dir)

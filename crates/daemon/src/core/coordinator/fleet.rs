@@ -65,6 +65,10 @@ impl Members {
         self.fleet.state(node) == Some(MemberState::Forgotten)
     }
 
+    pub fn is_client(&self, node: NodeId) -> bool {
+        self.fleet.is_client(node)
+    }
+
     pub fn is_cordoned(&self, node: NodeId) -> bool {
         self.fleet.is_cordoned(node)
     }
@@ -141,6 +145,7 @@ impl Coordinator {
     pub(super) fn plan(&mut self, now: Instant) {
         let copies = self.copies();
         self.ask_for_orders(&copies);
+        self.check_reach(now, &copies);
         if copies.iter().any(|it| matches!(it.waiting_for, Some(WaitingFor::Promise(_)))) {
             self.map.warm_up();
         }

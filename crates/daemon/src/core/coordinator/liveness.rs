@@ -33,7 +33,7 @@ struct Probe {
     concerned: BTreeSet<NodeId>,
     /// Whether they are to give the node up if nobody hears it.
     gives_up: bool,
-    /// The nodes that have answered, and this one. If they are few, it may be they that are cut off.
+    /// The servers that have answered, and this node if it is one. If they are few, it may be they that are cut off.
     reached: BTreeSet<NodeId>,
     began: Instant,
     reply: SyncSender<Outcome>,
@@ -86,7 +86,7 @@ impl Coordinator {
                 missing,
                 concerned,
                 gives_up,
-                reached: [me].into(),
+                reached: [me].into_iter().filter(|&it| !self.members.is_client(it)).collect(),
                 began: now(),
                 reply,
             });

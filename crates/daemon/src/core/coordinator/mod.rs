@@ -11,6 +11,7 @@ mod keys;
 mod liveness;
 mod map_cache;
 mod map_checks;
+mod reach;
 mod scrubs;
 mod stopping;
 mod volumes;
@@ -48,6 +49,7 @@ use keys::Keys;
 use liveness::Probes;
 use map_cache::{Heard, MapCache};
 use map_checks::MapChecks;
+use reach::Reach;
 use scrubs::Scrubs;
 use stopping::{StopOrder, Stopping};
 use volumes::Volumes;
@@ -104,6 +106,7 @@ pub struct Coordinator {
     /// Whether a peer has answered a probe since this daemon started.
     has_heard_version: bool,
     map_checks: MapChecks,
+    reach: Reach,
     scrubs: Scrubs,
     volumes: Volumes,
     backups: Backups,
@@ -153,6 +156,7 @@ impl Coordinator {
             probed_at: BTreeMap::new(),
             has_heard_version: false,
             map_checks: MapChecks::default(),
+            reach: Reach::default(),
             scrubs: Scrubs::default(),
             volumes: Volumes::default(),
             usage_scans: UsageScans::new(common.store.snapshots(), Box::new(ask_committed)),
@@ -317,6 +321,7 @@ impl Coordinator {
                 self.probed_at.remove(&from);
                 if from != self.about.config.node {
                     self.probes.note_contact(from);
+                    self.reach.handle_answer(from);
                 }
                 self.probes.handle_sighting(from, node, now());
                 self.members.handle_answer(node, now());

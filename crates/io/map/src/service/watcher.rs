@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use emberfs_types::{MapEvent, Member, NodeId};
+use emberfs_types::{MapEvent, NodeId};
 use tracing::{info, warn};
 
 use super::{RETRY_PAUSE, Shared};
@@ -104,17 +104,13 @@ impl Shared {
         if self.lock().withdraw_at.take_if(|at| *at <= Instant::now()).is_none() {
             return;
         }
-        let withdrawn = self.map.members().and_then(|members| {
-            let own = members.iter().find(|it| it.node == self.node && it.is_given_up);
-            own.map_or(Ok(()), |own| {
-                info!("this node was given up, and has returned");
-                self.map
-                    .set_member(&Member { is_given_up: false, ..own.clone() }.replacing(Some(own)))
-            })
-        });
-        if let Err(error) = withdrawn {
-            warn!("the map still has this node as given up: {error}");
-            self.lock().withdraw_at = Some(Instant::now() + RETRY_AFTER);
+        match self.map.withdraw_give_up(self.node) {
+            Ok(true) => info!("this node was given up, and has returned"),
+            Ok(false) => {}
+            Err(error) => {
+                warn!("the map still has this node as given up: {error}");
+                self.lock().withdraw_at = Some(Instant::now() + RETRY_AFTER);
+            }
         }
     }
 
