@@ -516,7 +516,9 @@ fn commands_on_every_server_at_once_spread_the_copies_evenly() {
         for primary in fleet.active().filter(|it| (it.0..it.0 + 32).contains(&turn)) {
             let known = commands.entry(primary).or_insert_with(|| {
                 let mut known = KnownVolumes::default();
-                stored.iter().for_each(|it| known.count(it));
+                for placement in &stored {
+                    known.count(placement);
+                }
                 known
             });
             let volume = VolumeId(stored.len() as u32);

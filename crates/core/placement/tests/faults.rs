@@ -200,7 +200,9 @@ impl World {
                 }
                 planner.handle_answer(now, peer);
             }
-            orders.into_iter().for_each(|order| self.obey(order));
+            for order in orders {
+                self.obey(order);
+            }
         }
     }
 
@@ -272,9 +274,8 @@ impl World {
                 return self.volumes[volume.0 as usize].hand_over(to);
             }
             Order::Cancel(volume, joining) => {
-                return drop(
-                    self.volumes[volume.0 as usize].change.take_if(|it| it.joining == joining),
-                );
+                self.volumes[volume.0 as usize].change.take_if(|it| it.joining == joining);
+                return;
             }
             Order::FillIn(volume) => {
                 let volume = &mut self.volumes[volume.0 as usize];
