@@ -10,6 +10,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Where the time goes, with every server loaded](where-the-time-goes.md)
 - [Brief leases](brief-leases.md)
 - [Large messages at a distance](large-messages-at-a-distance.md)
+- [Fewer waits for each action of a mail process](fewer-waits.md)
 - [Where the tail of a server's load comes from](server-tail.md)
 - [The tail of a commit on disk](disk-tail.md)
 - [Commits go ahead of walks and reads](commits-go-first.md)
