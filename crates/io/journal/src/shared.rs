@@ -563,6 +563,28 @@ mod tests {
     use crate::FlushMethod;
 
     #[test]
+    fn entries_that_come_within_a_beat_share_a_batch_and_the_last_is_flushed_too() {
+        const BEAT: Duration = Duration::from_millis(20);
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(1 << 20).unwrap();
+        let (log, _) = Log::open(Mapping::of(file, FlushMethod::Direct).unwrap(), 1).unwrap();
+        let (began, (batch, batches)) = (Instant::now(), mpsc::channel());
+        let disk = move |_: &Flush| batch.send(()).map_err(io::Error::other);
+        let mut journal = FileJournal::start(log, 0, None, Duration::ZERO, disk).unwrap();
+        journal.set_flush_delay(Duration::from_nanos(1));
+        journal.set_beat(Some(BEAT));
+        for epoch in 1..50 {
+            journal.append(VolumeId::ROOT, &JournalEntry::Seal(Epoch(epoch))).unwrap();
+            journal.start_flush();
+            thread::sleep(BEAT / 20);
+        }
+        while journal.flushed().unwrap() < journal.appended() {
+            thread::sleep(BEAT / 20);
+        }
+        assert!(BEAT * (batches.try_iter().count() as u32 - 1) <= began.elapsed());
+    }
+
+    #[test]
     fn a_failed_flush_is_never_confirmed_or_followed_by_another() {
         let file = tempfile::tempfile().unwrap();
         file.set_len(1 << 20).unwrap();

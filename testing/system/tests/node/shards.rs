@@ -8,8 +8,9 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
+use std::time::Duration;
 
-use emberfs_admin::{Config, FlushMethod};
+use emberfs_admin::{Config, FlushMethod, Polling};
 use emberfs_harness::{Cluster, Direction, Signal, wait_for};
 use emberfs_system::OlderChild;
 use emberfs_types::ShardId;
@@ -97,6 +98,34 @@ fn confirmed_mail_outlives_crashes_that_change_the_threads_and_the_way_of_flushi
     for (volume, saved) in saved.iter().enumerate() {
         assert_everywhere(&cluster, &name(volume), saved);
     }
+}
+
+/// Many slow commits make a node that does not poll work to a beat.
+#[test]
+fn mail_that_is_served_to_a_beat_is_whole_across_a_reload() {
+    let cluster = cluster();
+    for node in cluster.nodes() {
+        let config =
+            Config { engine_threads: Some(4), polling: Polling::Never, ..config(&cluster, node) };
+        fs::write(cluster.node_dir(node).join("config.toml"), config.to_toml()).unwrap();
+        cluster.reload(node).unwrap();
+        cluster.slow_disk(node, Duration::from_millis(4)).unwrap();
+        cluster.wait_until_healthy().unwrap();
+    }
+    let mut bench = cluster.command();
+    bench.env("LD_PRELOAD", cluster.preload().unwrap());
+    bench.args(
+        "bench mail --processes=48 --mailboxes=200 --seconds=4 --warmup=0 --keep --cue --json"
+            .split(' '),
+    );
+    bench.args((0..VOLUMES).map(|it| format!("--dir={}/volume-{it}", cluster.mount(1).display())));
+    let mut bench = bench.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    bench.stdout.as_mut().unwrap().read_exact(&mut [0; "ready\n".len()]).unwrap();
+    writeln!(bench.stdin.as_mut().unwrap()).unwrap();
+    thread::sleep(Duration::from_millis(1500));
+    cluster.reload(1).unwrap();
+    let output = bench.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
 }
 
 /// Has a new process create a file, and copies its descriptor. That process ends with its standard input.
