@@ -30,6 +30,8 @@ const STREAM: usize = 150;
 const PERIOD: Duration = Duration::from_millis(10);
 /// With this many queued the threads are behind, and the shard delivers replies itself.
 const QUEUE_MAX: usize = 512;
+/// If the threads have taken none of the queued replies for this long, they are held up, and a shard takes them all.
+const HELD_UP_AFTER: Duration = Duration::from_micros(500);
 /// How long a thread polls for another reply before it sleeps.
 const SPIN: Duration = Duration::from_micros(100);
 const NICE: i32 = -10;
@@ -88,6 +90,8 @@ struct Queue {
 #[derive(Default)]
 struct State {
     replies: VecDeque<Reply>,
+    /// Since when the first of them has been the first, as far as the shards have seen.
+    first_since: Option<Instant>,
     /// At most one thread polls, and the others sleep.
     is_polled: bool,
     sleepers: usize,
@@ -110,9 +114,14 @@ impl Completions {
         Ok(Self { queue, threads })
     }
 
-    /// Takes the replies, unless the threads are behind.
-    fn take(&self, replies: &mut Vec<Reply>) {
+    /// Takes the replies, unless the threads are behind. If they are held up, it adds all that they have.
+    fn take(&self, replies: &mut Vec<Reply>, now: Instant) {
         let mut state = emberfs_spin::lock(&self.queue.state);
+        if now - *state.first_since.get_or_insert(now) > HELD_UP_AFTER {
+            state.first_since = None;
+            replies.splice(..0, state.replies.drain(..));
+            return;
+        }
         if state.replies.len() >= QUEUE_MAX {
             return;
         }
@@ -169,6 +178,7 @@ impl Queue {
         state = self.wake.wait_while(state, is_idle).expect("a panic ends the daemon");
         state.sleepers -= 1;
         let reply = state.replies.pop_front();
+        state.first_since = None;
         self.has_replies.store(!state.replies.is_empty(), Relaxed);
         reply
     }
@@ -195,7 +205,7 @@ impl Replies {
         }
         self.counts[0] += self.pending.len();
         if completions.queue.kind.takes(self.pending.len(), self.counts[1]) {
-            completions.take(&mut self.pending);
+            completions.take(&mut self.pending, now);
         }
         self.pending.drain(..).for_each(Reply::deliver);
     }
@@ -210,6 +220,9 @@ mod tests {
 
     use super::*;
 
+    const SYNC: Request =
+        Request::File { file: FileId::ROOT, open: OpenId(1), call: FileCall::Sync };
+
     #[test]
     fn a_thread_that_sleeps_is_never_woken_for_one_reply() {
         assert!(!Kind::Sleeping.takes(1, STREAM) && Kind::Sleeping.takes(2, 0));
@@ -218,9 +231,27 @@ mod tests {
     }
 
     #[test]
+    fn a_shard_takes_back_the_replies_of_a_thread_that_is_held_up() {
+        let (mut receiver, log) = Receiver::create().unwrap();
+        let sender = Sender::map(log.as_fd()).unwrap();
+        let mut reply = || {
+            let waiter = sender.ask(&SYNC, &[]).unwrap();
+            waiter.sleep(Duration::ZERO);
+            let slot = receiver.take(now()).unwrap().unwrap().slot.unwrap();
+            Reply::Library(receiver.answer(slot, &Outcome::Done, &[]).unwrap())
+        };
+        let completions = Completions::start(Kind::None).unwrap();
+        let left_to_shard = [0, 1, 2, 2, 3].map(|step| {
+            let mut replies = vec![reply()];
+            completions.take(&mut replies, Instant::default() + HELD_UP_AFTER * step);
+            replies.len()
+        });
+        assert_eq!(left_to_shard, [0, 0, 3, 0, 0]);
+    }
+
+    #[test]
     fn every_kind_wakes_every_caller_of_every_batch() {
         const NEVER: Duration = Duration::from_mins(1);
-        let sync = Request::File { file: FileId::ROOT, open: OpenId(1), call: FileCall::Sync };
         let (mut receiver, log) = Receiver::create().unwrap();
         let sender = Sender::map(log.as_fd()).unwrap();
         for kind in [Kind::None, Kind::Sleeping, Kind::Polling] {
@@ -229,7 +260,7 @@ mod tests {
             for batch in 1..=FEW + 2 {
                 let began = now();
                 thread::scope(|scope| {
-                    for waiter in (0..batch).map(|_| sender.ask(&sync, &[]).unwrap()) {
+                    for waiter in (0..batch).map(|_| sender.ask(&SYNC, &[]).unwrap()) {
                         scope.spawn(move || waiter.sleep(NEVER));
                     }
                     // A caller that is not asleep yet needs no waking.

@@ -5,7 +5,7 @@
 //! then begins the oldest, and looks again. So a commit waits behind at most one, unless they are overdue.
 //!
 //! Under a [beat](super::pace), a thread that has had work rests until the next, and nothing wakes it. To callers
-//! and other threads it counts as awake meanwhile, as if it polled. A pass that finds nothing ends that.
+//! and other threads it counts as awake meanwhile, as if it polled. A few passes that find nothing end that.
 //!
 //! A shard runs on one thread at a time, so nothing inside it needs a lock. It changes its home
 //! thread when the [`Balancer`] says so, and may get single turns from others ([`ShardPool`]).
@@ -34,6 +34,9 @@ const SLEEP_MAX: Duration = Duration::from_secs(1);
 
 /// A thread that has missed so many beats is held up, and not just resting or in a long pass.
 const BEATS_MISSED: u32 = 3;
+
+/// After so many beats without work, a thread sleeps until it is woken, which costs the waker system calls.
+const EMPTY_BEATS: u32 = 4;
 
 /// The thread's own tokens in its set.
 mod token {
@@ -127,6 +130,7 @@ impl Worker {
             self.set.add(journal.completion_fd(), token::JOURNAL)?;
         }
         let (mut ready, mut next_beat) = (Ready::default(), None);
+        let mut worked = Instant::default();
         loop {
             for order in self.inbox.take() {
                 match order {
@@ -157,7 +161,9 @@ impl Worker {
             }
             let is_awake = poller.is_polling() || next_beat.is_some();
             was_busy |= self.run_shards(&mut clock, &ready, is_awake, poller)?;
-            next_beat = poller.beat().filter(|_| was_busy).map(|beat| began + beat);
+            worked = if was_busy { began } else { worked };
+            let lasts = |&beat: &Duration| began - worked < EMPTY_BEATS * beat;
+            next_beat = poller.beat().filter(lasts).map(|beat| began + beat);
             if !was_busy && poller.is_polling() {
                 was_busy = self.cover(&mut clock, None, &mut ready, poller)?;
             } else if next_beat.is_some() {
