@@ -33,7 +33,7 @@ const BACKOFF: Duration = Duration::from_secs(2);
 /// Beside a commit that takes this long, a few wake-ups are not worth a processor.
 const FAR: Duration = Duration::from_millis(2);
 
-/// A commit waits for a beat five times, and for half of one on average. So this adds a fifth to it.
+/// A commit waits for about three beats in all, at the engine threads and the flusher. So this adds a quarter to it.
 const BEATS_PER_COMMIT: u32 = 12;
 /// A beat also lasts at most this long for each commit that is under way. A few callers have little to share,
 /// and each of their other calls would wait for it.

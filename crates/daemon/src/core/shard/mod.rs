@@ -63,6 +63,9 @@ mod token {
     pub const NET: u64 = 3;
 }
 
+/// Each flush costs about as much processor time as a pass with several calls (`journal/pace.md`).
+const BEATS_PER_FLUSH: u32 = 2;
+
 const INPUTS_PER_TURN: usize = 256;
 /// How long a hint waits for a packet to ride in.
 const HINT_WAIT: std::time::Duration = std::time::Duration::from_millis(100);
@@ -326,7 +329,7 @@ impl Shard {
         self.engine.set_version(self.common.version.get());
         self.activity.set_time(self.now);
         self.is_polling = poller.is_polling();
-        self.engine.journal_mut().set_beat(poller.beat());
+        self.engine.journal_mut().set_beat(poller.beat().map(|it| it * BEATS_PER_FLUSH));
         let tree = Tree {
             path_of: &|volume| Some(self.engine.placement(volume)?.path),
             may_hold_lock: &|file, owner| self.engine.may_hold_lock(file, owner),
