@@ -102,9 +102,7 @@ pub fn digest(
                 let erase = || lock(&shared.writer).erase(volume, held, first);
                 shared.report(with_room(shared, 0, erase)?.unwrap_or_else(StoreEvent::Damaged));
             }
-            StoreJob::Repair(volume, suspects, patch) => {
-                repair(shared, volume, &suspects, patch.as_ref())?;
-            }
+            StoreJob::Repair(volume, blocks, it) => repair(shared, volume, &blocks, it.as_ref())?,
             StoreJob::Backfill(volume, supply, bytes) => {
                 backfill(shared, volume, supply.as_ref(), bytes, once_durable)?;
             }
