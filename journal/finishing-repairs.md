@@ -12,7 +12,7 @@ Copies take time and fail as real ones do, but replication itself is only sketch
 2. No site ever has two full copies.
 3. Once faults end, every volume has three full copies in three racks or sites, within four graces and twelve times a copy's duration.
 
-It passes 5,000 seeds, of which the tests run 200.
+The tests run 200 seeds. The old planner failed 41 of them: 8 by rule 1, and 33 by rule 3. The new one has passed 5,000.
 
 ## Which nodes to try
 

@@ -16,4 +16,4 @@ A lone command with one primary favours an empty node less than it did.
 
 ## Test
 
-`commands_on_every_server_at_once_spread_the_copies_evenly`, which has the commands' choice without a cluster.
+`commands_on_every_server_at_once_spread_the_copies_evenly`, which has the commands' choice without a cluster. It has not been measured on real servers.

@@ -17,4 +17,4 @@ Commits stay slow until the new thin copy is seated. A site that is just far awa
 
 ## Test
 
-`a_thin_copy_leaves_its_primarys_site_if_the_copy_elsewhere_stays_slow`.
+`a_thin_copy_leaves_its_primarys_site_if_the_copy_elsewhere_stays_slow`. The gain has not been measured on real nodes.
