@@ -1,6 +1,7 @@
 //! Asks many nodes for their [`Summary`] at once, so that dead nodes cost one timeout in all.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -22,6 +23,8 @@ const TIMEOUT: Duration = Duration::from_millis(1400);
 const QUIET: Duration = Duration::from_millis(500);
 /// How long a thread waits for its node at each step, whether or not the survey still waits for it.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long it waits for most of the nodes' names to be looked up. A silent name server costs each lookup 5 s.
+const LOOKUP_MAX: Duration = Duration::from_secs(20);
 /// Each node that is being asked takes a thread and a descriptor.
 const AT_ONCE: usize = 2048;
 const STACK_SIZE: usize = 256 << 10;
@@ -54,16 +57,26 @@ impl Survey {
             members.iter().filter(|member| member.state != MemberState::Forgotten).collect();
         let mut found: BTreeMap<_, _> = members.iter().map(|it| (it.node, Err(late()))).collect();
         for batch in members.chunks(AT_ONCE) {
-            let (sender, answers) = mpsc::channel();
+            let ((sender, answers), (looked, lookups)) = (mpsc::channel(), mpsc::channel());
             for &member in batch {
                 let (querier, sender, member) = (querier.clone(), sender.clone(), member.clone());
+                let looked = looked.clone();
+                let look_up_and_ask = move || {
+                    let addresses = member.address.to_socket_addrs().map(Vec::from_iter);
+                    _ = looked.send(());
+                    _ = sender.send((member.node, ask(&querier, member.node, addresses)));
+                };
                 // The thread is not joined, because a name lookup has no timeout.
                 thread::Builder::new()
                     .stack_size(STACK_SIZE)
-                    .spawn(move || drop(sender.send((member.node, ask(&querier, &member)))))
+                    .spawn(look_up_and_ask)
                     .context("cannot start a thread for each node; raise `ulimit -u`")?;
             }
             drop(sender);
+            let end = Instant::now() + LOOKUP_MAX;
+            for _ in 0..batch.len().div_ceil(2) {
+                _ = lookups.recv_timeout(end.saturating_duration_since(Instant::now()));
+            }
             let began = Instant::now();
             // The handshakes advance together, so on a busy machine even the first ends late.
             found.extend(answers.recv_timeout(3 * TIMEOUT).ok());
@@ -124,9 +137,13 @@ impl Survey {
     }
 }
 
-fn ask(querier: &Querier, member: &Member) -> Result<Summary, String> {
+fn ask(
+    querier: &Querier,
+    node: NodeId,
+    addresses: io::Result<Vec<SocketAddr>>,
+) -> Result<Summary, String> {
     const REFUSED: &str = "it closed the connection without an answer, and its log may say why";
-    match querier.ask(member.node, &member.address, STEP_TIMEOUT) {
+    match addresses.and_then(|it| querier.ask(node, &it[..], STEP_TIMEOUT)) {
         Ok(answer) => serde_json::from_slice(&answer).map_err(|_| REFUSED.into()),
         Err(error) => Err(match error.kind() {
             io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => late(),

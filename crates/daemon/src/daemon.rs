@@ -192,7 +192,8 @@ fn open(
     }
     memory.journal_check.iter().for_each(|it| node_state.totals().set_journal_age(it.age.clone()));
     let wake = mailboxes.map_waker();
-    let map = emberfs_map::Service::start(config.open_map()?, config.node, memory, wake)?;
+    let map = config.map.open_at_once(config.cluster_id)?;
+    let map = emberfs_map::Service::start(map, config.node, memory, wake)?;
     let shelves =
         if stand_in.is_none() { slow_disks::first_shelves(&drives, started) } else { Vec::new() };
     let open_area =

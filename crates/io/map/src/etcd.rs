@@ -22,6 +22,7 @@
 //! the others as well if that one is slow.
 
 mod era;
+mod names;
 mod positions;
 mod rewrite;
 mod swaps;
@@ -96,6 +97,7 @@ pub struct Etcd {
 
 struct Member {
     url: String,
+    name: Option<names::Name>,
     settings: EtcdSettings,
     client: Mutex<Option<Client>>,
     /// When a call first timed out, if none has been answered since.
@@ -110,12 +112,15 @@ impl Member {
     {
         let cached = self.cached();
         // The files are read for each connection, since the credentials may have been renewed.
-        let options = cached.is_none().then(|| connect_options(&self.settings)).transpose();
+        let options = cached
+            .is_none()
+            .then(|| connect_options(&self.settings, self.name.as_ref()))
+            .transpose();
         let options = options.map_err(|error| self.failed(&error.to_string()))?;
         let attempt = async {
             let client = match cached {
                 Some(client) => client,
-                None => Client::connect([&self.url], options).await?,
+                None => Client::connect([self.target().await], options).await?,
             };
             self.cache(Some(client.clone()));
             call(client).await
@@ -140,6 +145,13 @@ impl Member {
         Err(self.failed(&problem))
     }
 
+    /// The URL to connect to.
+    async fn target(&self) -> String {
+        let Some(name) = &self.name else { return self.url.clone() };
+        let scheme = self.url.split_once("://").map_or("", |it| it.0);
+        name.stand_in().await.map_or_else(|| self.url.clone(), |it| format!("{scheme}://{it}"))
+    }
+
     /// Returns how long the member has been silent.
     fn note_silence(&self, is_silent: bool) -> Duration {
         let mut since = self.silent_since.lock().expect("copying does not panic");
@@ -161,12 +173,20 @@ impl Member {
 }
 
 impl Etcd {
-    /// Checks the settings. Connections are made when they are first needed.
+    /// Checks the settings, and looks the members up. Connections are made when they are first needed.
     pub fn open(settings: &EtcdSettings) -> Result<Self, Error> {
-        connect_options(settings)?;
+        let etcd = Self::open_at_once(settings)?;
+        names::await_most(&etcd.members.iter().map(|it| it.name.as_ref()).collect::<Vec<_>>());
+        Ok(etcd)
+    }
+
+    /// The same, but calls fail until the lookups have ended.
+    pub(crate) fn open_at_once(settings: &EtcdSettings) -> Result<Self, Error> {
+        connect_options(settings, None)?;
         let member = |url: &String| {
             Arc::new(Member {
                 url: url.clone(),
+                name: names::Name::of(url),
                 settings: settings.clone(),
                 client: Mutex::default(),
                 silent_since: Mutex::default(),
@@ -606,7 +626,10 @@ fn puts(keys: impl IntoIterator<Item = String>, value: &[u8]) -> Vec<TxnOp> {
     keys.into_iter().map(|key| TxnOp::put(key, value, None)).collect()
 }
 
-fn connect_options(settings: &EtcdSettings) -> Result<ConnectOptions, Error> {
+fn connect_options(
+    settings: &EtcdSettings,
+    name: Option<&names::Name>,
+) -> Result<ConnectOptions, Error> {
     let wrong = |what: &str| Err(Error::Settings(what.into()));
     let read = |field: &str, path: &Path| {
         std::fs::read(path).and_then(text::decode).map_err(|error| {
@@ -624,7 +647,8 @@ fn connect_options(settings: &EtcdSettings) -> Result<ConnectOptions, Error> {
         .with_keep_alive(KEEP_ALIVE.0, KEEP_ALIVE.1)
         .with_keep_alive_while_idle(false);
     let trust = |ca| {
-        Ok::<_, Error>(TlsOptions::new().ca_certificate(Certificate::from_pem(read("ca", ca)?)))
+        let tls = TlsOptions::new().ca_certificate(Certificate::from_pem(read("ca", ca)?));
+        Ok::<_, Error>(name.iter().fold(tls, |tls, name| tls.domain_name(name.host())))
     };
     options = match (&settings.ca, &settings.certificate, &settings.key) {
         (None, None, None) => options,

@@ -353,4 +353,10 @@ impl Location {
             }
         }
     }
+
+    /// The same for a node that is starting, which must not wait for a name server.
+    pub fn open_at_once(&self, cluster: Option<ClusterId>) -> Result<Arc<dyn Map>, Error> {
+        let Self::Etcd(settings) = self else { return self.open_for(cluster) };
+        Ok(Arc::new(Etcd::open_at_once(settings)?.for_cluster(cluster, settings)?))
+    }
 }

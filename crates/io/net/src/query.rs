@@ -34,7 +34,12 @@ impl Querier {
     pub const REVOKED: &str = "its certificate has been revoked";
 
     /// Returns the answer of the node at `address`. `timeout` limits each step.
-    pub fn ask(&self, node: NodeId, address: &str, timeout: Duration) -> io::Result<Vec<u8>> {
+    pub fn ask(
+        &self,
+        node: NodeId,
+        address: impl ToSocketAddrs,
+        timeout: Duration,
+    ) -> io::Result<Vec<u8>> {
         let mut socket = Err(ErrorKind::AddrNotAvailable.into());
         for address in address.to_socket_addrs()? {
             socket = socket.or_else(|_| TcpStream::connect_timeout(&address, timeout));

@@ -1,11 +1,12 @@
 //! Threads that do the coordinator's blocking work: name resolution, answering queries, and serving
-//! admin clients. They last as long as the daemon.
+//! admin clients. All but the first kind last as long as the daemon.
 
 use std::collections::BTreeSet;
 use std::net::ToSocketAddrs;
 use std::path::Path;
 use std::sync::mpsc::RecvTimeoutError::Timeout;
 use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -34,25 +35,34 @@ const CHECK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 /// How long the admin thread waits for a path to be located from memory.
 const LOCATE_WAIT: Duration = Duration::from_millis(1);
 
-/// Resolves the names of peers, and posts [`Notice::Resolved`].
-pub struct Resolver(SyncSender<(NodeId, String)>);
+/// Resolves the names of peers, and posts [`Notice::Resolved`]. Each lookup has a thread, since all take seconds
+/// while a name server is silent.
+pub struct Resolver {
+    coordinator: Mailbox<Notice>,
+    under_way: Arc<Mutex<BTreeSet<NodeId>>>,
+}
 
 impl Resolver {
-    pub fn start(coordinator: Mailbox<Notice>) -> io::Result<Self> {
-        let (lookups, wanted) = mpsc::sync_channel::<(NodeId, String)>(LOOKUPS_MAX);
-        thread::Builder::new().name("resolver".into()).spawn(move || {
-            for (peer, name) in wanted {
-                match name.to_socket_addrs() {
-                    Ok(addresses) => coordinator.post(Notice::Resolved(peer, addresses.collect())),
-                    Err(error) => tracing::warn!(%peer, "cannot look up {name}: {error}"),
-                }
-            }
-        })?;
-        Ok(Self(lookups))
+    pub fn new(coordinator: Mailbox<Notice>) -> Self {
+        Self { coordinator, under_way: Arc::default() }
     }
 
     pub fn look_up(&self, peer: NodeId, name: String) {
-        _ = self.0.try_send((peer, name));
+        let (coordinator, all) = (self.coordinator.clone(), self.under_way.clone());
+        let look = move || {
+            match name.to_socket_addrs() {
+                Ok(addresses) => coordinator.post(Notice::Resolved(peer, addresses.collect())),
+                Err(error) => tracing::warn!(%peer, "cannot look up {name}: {error}"),
+            }
+            all.lock().expect("a panic ends the daemon").remove(&peer);
+        };
+        let mut under_way = self.under_way.lock().expect("a panic ends the daemon");
+        if under_way.len() < LOOKUPS_MAX
+            && !under_way.contains(&peer)
+            && thread::Builder::new().name("resolver".into()).spawn(look).is_ok()
+        {
+            under_way.insert(peer);
+        }
     }
 }
 

@@ -143,7 +143,7 @@ impl Coordinator {
                 &about.config.qualified_name(),
             ),
             move_feed,
-            resolver: Resolver::start(mailbox.clone())?,
+            resolver: Resolver::new(mailbox.clone()),
             responder: Responder::start(
                 mailbox.clone(),
                 common.store.snapshots(),
