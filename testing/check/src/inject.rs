@@ -152,7 +152,7 @@ impl<'a> Injector<'a> {
             Kind::LaggingDigestion => {
                 let source = if rng.random() { node } else { other };
                 let mut ballast = self.machines[source as usize - 1].start(Role::Ballast)?;
-                with_fault(&[node], FaultKind::Disk, &|| cluster.slow_digestion(node, 2))?;
+                with_fault(&[node], FaultKind::Crawling, &|| cluster.slow_digestion(node, 2))?;
                 ballast.join().map(drop)
             }
             Kind::FullDisk | Kind::CrawlingDisk => {
@@ -243,16 +243,20 @@ impl<'a> Injector<'a> {
     /// Makes a node's disk full, or else very slow, for a while.
     fn degrade_disk(&self, node: u32, is_full: bool, lasts: Duration) -> Result<()> {
         let cluster = self.cluster;
-        self.during(&[node], if is_full { FaultKind::FullDisk } else { FaultKind::Disk }, || {
-            if is_full {
-                self.serialized(|| cluster.fill_disk(node))?;
-            } else {
-                self.serialized(|| cluster.slow_disk(node, CRAWLING_FLUSH))?;
-                self.serialized(|| cluster.slow_digestion(node, CRAWLING_DIGESTION))?;
-            }
-            thread::sleep(lasts);
-            self.serialized(|| cluster.heal(node))
-        })
+        self.during(
+            &[node],
+            if is_full { FaultKind::FullDisk } else { FaultKind::Crawling },
+            || {
+                if is_full {
+                    self.serialized(|| cluster.fill_disk(node))?;
+                } else {
+                    self.serialized(|| cluster.slow_disk(node, CRAWLING_FLUSH))?;
+                    self.serialized(|| cluster.slow_digestion(node, CRAWLING_DIGESTION))?;
+                }
+                thread::sleep(lasts);
+                self.serialized(|| cluster.heal(node))
+            },
+        )
     }
 
     /// A volume's own path. Commands take that without a call on the mount, which could wait out a fault.

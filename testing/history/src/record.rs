@@ -62,11 +62,13 @@ pub enum FaultKind {
     Disk,
     /// A disk with no room.
     FullDisk,
-    /// Recorded in addition to `Disk` or `FullDisk` if the cluster was healthy, and nothing else
+    /// Recorded in addition to `Crawling` or `FullDisk` if the cluster was healthy, and nothing else
     /// was wrong.
     OnlySickDisk,
     /// The node was well, but this writer on it was frozen. That excuses only its own long calls.
     Frozen(u32),
+    /// A disk that is slow, but goes on working.
+    Crawling,
 }
 
 /// A period during which a node was not well. A planned handover is not a fault.
@@ -103,6 +105,25 @@ enum Line<O> {
 }
 
 impl History {
+    /// How much of a span counts against a call's deadline. Calls may queue for a crawling disk while another
+    /// node has a fault, so that they cannot do without it (R11).
+    pub fn counted(&self, start: Nanos, end: Nanos) -> Nanos {
+        let mut queued = Vec::new();
+        for slow in self.faults.iter().filter(|it| it.kind == FaultKind::Crawling) {
+            let others = self.faults.iter().filter(|it| it.node != slow.node);
+            let others = others.filter(|it| !matches!(it.kind, FaultKind::Frozen(_)));
+            queued
+                .extend(others.map(|it| (slow.start.max(it.start), slow.end.min(it.end).min(end))));
+        }
+        queued.sort_unstable();
+        let (mut counted, mut reached) = (end.saturating_sub(start), start);
+        for (from, until) in queued.into_iter().filter(|it| it.0 < it.1) {
+            counted -= until.saturating_sub(from.max(reached));
+            reached = reached.max(until);
+        }
+        counted
+    }
+
     /// Adds what another recorder saw, of other writers.
     pub fn merge(&mut self, other: Self) {
         self.clock_error = self.clock_error.max(other.clock_error);

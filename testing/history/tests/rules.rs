@@ -253,6 +253,21 @@ fn a_change_of_names_is_made_once() {
 }
 
 #[test]
+fn only_the_time_in_which_a_crawling_disk_is_needed_does_not_count() {
+    let waited = |second_node, until| {
+        let mut history = history(&[(10, COUNTER, Sync, Done)]);
+        history.operations[0].end += 7_000_000_000;
+        let slow = Fault { node: 2, kind: FaultKind::Crawling, start: 0, end: 9_000_000_000 };
+        let cut = Fault { node: second_node, kind: FaultKind::Cut, start: 0, end: until };
+        history.faults.extend([slow, cut, cut]);
+        history
+    };
+    assert_verdict(&waited(3, 2_500_000_000), &[]);
+    assert_verdict(&waited(3, 1_500_000_000), &[Undivided, Deadline]);
+    assert_verdict(&waited(2, 9_000_000_000), &[Undivided, Deadline]);
+}
+
+#[test]
 fn only_a_lock_or_a_stopped_node_may_keep_a_call_waiting() {
     let slow = |action, kind| {
         let mut history = history(&[(10, COUNTER, action, Done)]);

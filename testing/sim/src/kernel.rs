@@ -251,7 +251,10 @@ impl World {
         // The history excuses a call whose node was stopped at any time. This excuses only that time.
         let Unanswered { call, since, .. } = unanswered;
         let waited = now.saturating_sub(since.max(kernel.stopped_until));
-        if waited > DEADLINE && !matches!(call.op, Op::Lock { wait: true, .. }) {
+        let [from, to] = [now.saturating_sub(waited), now].map(|it| it.as_nanos() as u64);
+        let is_late =
+            waited > DEADLINE && Duration::from_nanos(self.history.counted(from, to)) > DEADLINE;
+        if is_late && !matches!(call.op, Op::Lock { wait: true, .. }) {
             let call = Request::Call(id, Box::new(call.clone())).to_string();
             self.failure.get_or_insert(Failure::Late { node, call, waited, at: now });
         }

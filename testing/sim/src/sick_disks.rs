@@ -79,6 +79,9 @@ impl World {
         let hangs = by > Duration::from_secs(1);
         let is_harmed = self.is_harmed || hangs;
         self.note_sickness(node, until, None, hangs && slows_reads);
+        if !hangs {
+            self.note_fault(node, FaultKind::Crawling, until);
+        }
         self.is_harmed = is_harmed;
         let reach = match (hangs, slows_reads) {
             // A known bug (K31), as `Sickness::hangs_reads` explains.

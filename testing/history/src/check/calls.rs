@@ -22,7 +22,8 @@ impl Checker<'_> {
                 })
             };
             let may_wait = matches!(step.action, Action::Lock { wait: true, .. });
-            if end - start > DEADLINE && !may_wait && !was_stopped() {
+            let is_late = end - start > DEADLINE && self.history.counted(*start, *end) > DEADLINE;
+            if is_late && !may_wait && !was_stopped() {
                 self.violation(&[Rule::Deadline, Rule::Undivided], "a call takes over 5 s", &[op]);
             }
             let is_message = matches!(step.file.place, Place::Message(..));
