@@ -122,6 +122,8 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Full and slow disks: carry on without them](sick-disks.md)
 - [Stragglers: a slow primary hands over](stragglers.md)
 - [Load must not chase a volume](flapping.md)
+- [A call that waits behind others does not fail](waiting-in-line.md)
+- [One budget for each link](link-budgets.md)
 - [Seal early, vote late](sealing-early.md)
 - [A shorter term when a takeover would be slow](short-terms.md)
 - [The primary's view of a volume](volume-tail.md)
@@ -935,3 +937,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [RD4. A lock passed on over a write with an unknown outcome](bugs/rd4-lock-passes-over-doubt.md)
 - [TC1g. A clone with the same firmware UUID was the same server](bugs/tc1g-clone-with-the-same-uuid.md)
 - [TC1i. A replaced server gave stale reads, if its session had been inherited](bugs/tc1i-inherited-session-of-a-replaced-server.md)
+- [CR7 and FL2. A straggler got volumes back at once, and load kept primaries moving](bugs/cr7-probation-in-one-shard.md)
+- [FL1. Overload gave `EIO`](bugs/fl1-overload-gave-eio.md)
+- [LM6 and OT6. Many volumes together flooded a link](bugs/lm6-ot6-volumes-flood-a-link.md)
+- [RD2 and RD3. Between distant sites, a stop or a takeover failed calls](bugs/rd2-rd3-distant-sites.md)
+- [NW3. A silent name server made etcd seem down](bugs/nw3-silent-name-server.md)

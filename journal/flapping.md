@@ -26,6 +26,7 @@ These are from reading the code. The fleet's logs did not give each handover's c
 
 A sheltered volume still leaves a slow disk if both other journals have been under half full for 10 s. All three copies take the same records, so load would fill those too.
 We first looked only at the present fill, which dips at each checkpoint. The volume then still moved nine times in half a minute.
+It also leaves a disk that misses its quota of digestion. Without that, the simulator kept a volume on a second crawling disk for 12 s, since its small journals were never at ease.
 
 ## Figures
 

@@ -1,6 +1,6 @@
 # NC7. Many large reads overflowed a link's queue
 
-Found by the independent test of the core of release 0.4. It is open.
+Found by the independent test of the core of release 0.4.
 
 ## How it showed
 
@@ -17,8 +17,10 @@ We let a route have only 8 MiB of large reads on their way. None of 1,044 reads 
 But a route knows only the length that is asked for. The independent test of that fix had 600 threads read 2 kB each into buffers of 1 MiB, at a round trip of 80 ms.
 They went eight at a time, and a quarter of them failed (UF2). Small messages are the common case, so that was worse.
 
-A fix must count the replies' real sizes, which only the primary knows.
+## Fix
+
+Large calls take turns within [a budget for the link](../link-budgets.md), and do not time out meanwhile. A read weighs only what its file is known to have.
 
 ## Test
 
-Case NC7, and `known_bug_a_crowd_of_large_reads_fits_its_link` in the engine. For UF2, its case and `reads_of_a_small_file_into_large_buffers_do_not_take_turns`.
+Case NC7, and `a_crowd_of_large_reads_fits_its_link` in the engine. For UF2, its case and `reads_of_a_small_file_into_large_buffers_do_not_take_turns`.

@@ -18,6 +18,7 @@ use crate::callers::ChangeNumber;
 use crate::fencing::Unconfirmed;
 use crate::message::RequestId;
 use crate::namespace::Row;
+use crate::route::Excuse;
 use crate::stalls::Stall;
 use crate::{Engine, Output};
 
@@ -67,6 +68,7 @@ pub(crate) struct WaitingClose {
     pub close: Close,
     /// The restart or freeze that it may have waited through. That counts only while the primary is silent.
     pub behind: Option<Stall>,
+    excuse: Excuse,
     left: Vec<(VolumeId, Stage)>,
 }
 
@@ -123,7 +125,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             .map(|(&volume, route)| (volume, Stage::Logged(route.logged_writes_of(&close))))
             .collect();
         let behind = self.shared.stalls.before_close(close.process, close.began);
-        let mut waiting = WaitingClose { waiter, close, behind, left };
+        let mut waiting =
+            WaitingClose { waiter, close, behind, excuse: Excuse::new(close.began), left };
         let answer = self.poll_close(&mut waiting);
         let counters = &mut self.shared.counters;
         let has_change = waiting.left.iter().any(|it| !matches!(it.1, Stage::Made(None, None)));
@@ -137,7 +140,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         let close = Close { process, open: None, began: self.shared.now };
         let logged = self.routes.get(&volume).map(|it| it.logged_writes_of(&close));
         let left = vec![(volume, Stage::Logged(logged.unwrap_or_default()))];
-        self.closes.push(WaitingClose { waiter: Waiter::Release(wait), close, behind: None, left });
+        let (waiter, excuse) = (Waiter::Release(wait), Excuse::new(close.began));
+        self.closes.push(WaitingClose { waiter, close, behind: None, excuse, left });
     }
 
     /// Lets a release go on. The process's next one need not ask here, if it has nothing left in this volume.
@@ -171,7 +175,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     fn poll_close(
         &mut self,
-        WaitingClose { waiter, close, behind, left }: &mut WaitingClose,
+        WaitingClose { waiter, close, behind, excuse, left }: &mut WaitingClose,
     ) -> Option<Answer> {
         // An exit also waits for the end of its lock files. A release must not, since those may wait for it.
         let is_exit =
@@ -185,8 +189,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         });
         let cutoffs = left.iter().map(|(volume, _)| self.routes[volume].cutoff());
         let is_silent = left.iter().all(|&(volume, _)| self.is_primary_silent(volume));
+        excuse.extend_by_all(left.iter().map(|(volume, _)| self.routes[volume].progress()));
         let began =
             behind.filter(|_| is_silent).map_or(close.began, |it| it.began().min(close.began));
+        let began = began + excuse.total;
         let deadline = cutoffs.max().unwrap_or_default().min(began + CALL_DEADLINE);
         if let Waiter::Release(CommitWait { since, .. }) = *waiter
             && left.iter().any(|&(volume, _)| self.may_yet_change_under_lock(volume, since))

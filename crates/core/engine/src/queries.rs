@@ -24,6 +24,17 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.routes.get(&volume).is_some_and(|route| route.is_silent(self.shared.now))
     }
 
+    /// Whether a volume's new primary has yet to hear of this node's callbacks. It holds all writes back
+    /// until it has, or for a term.
+    pub fn owes_callbacks(&self, volume: VolumeId) -> bool {
+        self.routes.get(&volume).is_some_and(Route::owes_callbacks)
+    }
+
+    /// When a volume's primary last said that its calls wait in a queue that moves.
+    pub fn queue_moved_at(&self, volume: VolumeId) -> Instant {
+        self.routes.get(&volume).map(|route| route.progress().until).unwrap_or_default()
+    }
+
     /// Until when no change to a volume's files with callbacks can be answered without that.
     pub fn callbacks_until(&self, volume: VolumeId) -> Instant {
         self.routes.get(&volume).map(Route::callbacks_until).unwrap_or_default()

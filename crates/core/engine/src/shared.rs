@@ -1,9 +1,11 @@
 //! What an engine's routes and primaries have in common.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use emberfs_cache::{Generations, Topic};
+use emberfs_replication::NodeTotals;
 use emberfs_types::{
     Answer, CallId, Epoch, Instant, LeaseTerm, NodeId, Timestamp, Version, VolumeId,
 };
@@ -31,6 +33,8 @@ pub(crate) struct Shared {
     pub lease_term: LeaseTerm,
     /// The cluster's term. Sessions and their locks last this long, even while leases are shorter.
     pub session_term: LeaseTerm,
+    /// The round trip to a far peer, or zero if all are near.
+    pub distance: Duration,
     /// Counts the daemon's batches of inputs.
     pub batch: u64,
     /// See [`emberfs_walk::Shortcut::dentry_generation`].
@@ -39,6 +43,7 @@ pub(crate) struct Shared {
     /// Through these the caches of local processes are revoked. Without them nothing is cached.
     pub generations: Option<Generations>,
     pub stalls: Stalls,
+    pub totals: Arc<NodeTotals>,
     pub pacer: Pacer,
     pub commit_time: CommitTime,
     pub probes: Probes,

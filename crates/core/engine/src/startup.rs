@@ -119,6 +119,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 config,
                 now,
                 wall: Timestamp::default(),
+                distance: std::time::Duration::ZERO,
+                totals: node_state.totals.clone(),
                 callers: node_state.callers.clone(),
                 version: Version::OLDEST_RUNNABLE,
                 lease_term: LeaseTerm::LONGEST,
@@ -178,6 +180,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     /// Takes the cluster's term, or a shorter one while a takeover would be slow.
     pub(crate) fn fit_lease_term(&mut self) {
+        self.shared.distance = self.replicator.distance();
         let term = self.replicator.suitable_term(self.shared.session_term);
         if std::mem::replace(&mut self.shared.lease_term, term) != term {
             self.replicator.set_lease_term(term);

@@ -10,7 +10,7 @@ use emberfs_types::{
 
 use crate::Engine;
 use crate::message::RequestId;
-use crate::route::Route;
+use crate::route::{Excuse, Route};
 use crate::stalls::Stall;
 
 /// What a sync still waits for in one engine.
@@ -19,7 +19,7 @@ pub struct SyncPoint {
     began: Instant,
     /// The restart or freeze that it may have waited through. That counts only while the primaries are silent.
     behind: Option<Stall>,
-    deadline: Instant,
+    excuse: Excuse,
     /// How many changes had been lost when it began.
     losses: u64,
     /// The logged writes that had yet to be made. They come first, since they join the rest.
@@ -36,8 +36,8 @@ struct Last {
 
 impl SyncPoint {
     /// When it fails, if it is still waiting.
-    pub const fn deadline(&self) -> Instant {
-        self.deadline
+    pub fn deadline(&self) -> Instant {
+        self.began + self.excuse.total + CALL_DEADLINE
     }
 }
 
@@ -46,21 +46,23 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     pub fn begin_sync(&self) -> SyncPoint {
         let logged = self.routes.values().flat_map(Route::logged_writes).collect();
         let began = self.shared.now;
-        let (behind, deadline) = (self.shared.stalls.absence_before(began), began + CALL_DEADLINE);
-        SyncPoint { began, behind, deadline, losses: self.writers.losses(), logged, last: None }
+        let (behind, excuse) = (self.shared.stalls.absence_before(began), Excuse::new(began));
+        SyncPoint { began, behind, excuse, losses: self.writers.losses(), logged, last: None }
     }
 
     /// Whether those changes are committed, or `None` while that is not known.
     pub fn poll_sync(&self, point: &mut SyncPoint) -> Option<bool> {
-        if self.writers.losses() != point.losses || self.shared.now >= point.deadline {
+        if self.writers.losses() != point.losses || self.shared.now >= point.deadline() {
             return Some(false);
         }
         let now = self.shared.now;
         if now - point.began >= LATE {
-            self.shared.stalls.note_unanswered(point.began, now);
+            self.shared.stalls.note_unanswered(point.began + point.excuse.total, now);
         }
-        let mut logged = self.routes.values().flat_map(Route::logged_writes);
-        if point.last.is_none() && logged.any(|id| point.logged.contains(&id)) {
+        let has_logged = |it: &&Route| it.logged_writes().any(|id| point.logged.contains(&id));
+        let mut logging = self.routes.values().filter(has_logged).peekable();
+        if point.last.is_none() && logging.peek().is_some() {
+            point.excuse.extend_by_all(logging.map(Route::progress));
             return None;
         }
         let last_leased =
@@ -75,12 +77,13 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             first.is_some_and(|first| first <= *last)
         });
         let mut left = appended.iter().map(|it| it.0).chain(leased.iter().map(|it| it.0));
+        let routes = left.clone().filter_map(|volume| self.routes.get(&volume));
+        point.excuse.extend_by_all(routes.map(Route::progress));
         if now - point.began >= LATE
             && left.all(|volume| self.is_primary_silent(volume))
             && let Some(stall) = point.behind.take()
         {
             point.began = point.began.min(stall.began());
-            point.deadline = point.began + CALL_DEADLINE;
         }
         (appended.is_empty() && leased.is_empty()).then_some(true)
     }

@@ -6,7 +6,7 @@
 //!
 //! - The node is on *probation* with its peers, which give it no volume meanwhile.
 //! - The successor *shelters* the volume. It does not shed it again for being a straggler, nor for a slow disk
-//!   unless the other copies keep up with ease. Balancing gives it only to the node that shed it.
+//!   unless that crawls or the other copies keep up with ease. Balancing gives it only to the node that shed it.
 //!
 //! Nothing here affects safety.
 

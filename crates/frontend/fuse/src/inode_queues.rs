@@ -242,6 +242,16 @@ impl<T> InodeQueues<T> {
         }
     }
 
+    /// Starts the time afresh for the convoys whose lock's holder only waits its turn at the primary.
+    pub fn excuse(&mut self, shard: ShardId, moved_at: impl Fn(VolumeId) -> Instant) {
+        for (file, queue) in self.queues.iter_mut().filter(|it| ShardId::of(it.0.volume) == shard) {
+            let moved = moved_at(file.volume);
+            for (_, arrived) in queue.holders.values_mut().filter(|it| it.1 + LATE <= moved) {
+                (*arrived, queue.oldest) = (moved, queue.oldest.max(moved));
+            }
+        }
+    }
+
     /// The calls of a shard that must be abandoned now, and when to ask again.
     pub fn overdue(
         &mut self,

@@ -12,7 +12,9 @@
 
 use std::time::Duration;
 
-use emberfs_types::{CALL_DEADLINE, CallId, FileId, Instant, LATE, ShardId, TIMING, WAIT_MAX};
+use emberfs_types::{
+    CALL_DEADLINE, CallId, FileId, Instant, LATE, ShardId, TIMING, VolumeId, WAIT_MAX,
+};
 use rustc_hash::FxHashMap;
 
 use crate::abi::opcode;
@@ -128,6 +130,22 @@ impl<T> RenameQueue<T> {
         for (tid, arrived) in vanished.filter(|&(tid, _)| is_renaming(tid)) {
             // The rename ahead may be as old. Its cancellation then gets time to end it without a fence.
             self.delayed.entry(tid).or_insert(Delayed { began: arrived + GRACE, has_slept: true });
+        }
+    }
+
+    /// Forgets the renames' waits if a request that may hold the lock only waits its turn at the primary.
+    pub fn excuse(&mut self, shard: ShardId, moved_at: impl Fn(VolumeId) -> Instant) {
+        let mut latest = None;
+        for it in self.unanswered.values_mut().filter(|it| ShardId::of(it.file.volume) == shard) {
+            let moved = moved_at(it.file.volume);
+            if it.arrived + LATE <= moved {
+                (it.arrived, it.deadline, latest) =
+                    (moved, Instant::NEVER, latest.max(Some(moved)));
+            }
+        }
+        if let Some(moved) = latest {
+            self.delayed.values_mut().for_each(|it| it.began = it.began.max(moved));
+            self.between_steps.values_mut().for_each(|it| *it = moved.max(*it));
         }
     }
 

@@ -301,7 +301,7 @@ pub(crate) enum ToSession {
     Losses(LossNews),
     /// Asks whether the file of a `flock` is still open. Since version 3.
     CheckClosed(CloseCheck),
-    /// These reads wait their turn at a slow disk that works, so their time starts again. Since version 3.
+    /// These calls wait their turn in a queue that has moved, so that time does not count against them. Since version 3.
     Queued(Vec<RequestId>),
     /// Another process wants to remove this lock file, which has not changed for long. Since version 4.
     StaleLockFile(InodeId),

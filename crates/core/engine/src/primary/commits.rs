@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{Index, Instant, NodeId, TIMING};
+use emberfs_types::{Index, Instant, NodeId, SessionId, TIMING};
 
 use crate::commit_time::CommitTime;
-use crate::message::Response;
+use crate::message::{RequestId, Response, ToSession};
 
 /// Commits count as slow once one has taken this long, and for [`SLOW_HOLD`] afterwards.
 const SLOW: Duration = Duration::from_millis(200);
@@ -112,6 +112,14 @@ impl Commits {
     /// The next held reply whose dependency is committed.
     pub fn pop_released(&mut self) -> Option<(NodeId, Response)> {
         Some(self.held.first_entry().filter(|first| first.key().0 <= self.committed)?.remove())
+    }
+
+    /// The calls whose replies are held.
+    pub fn held_replies(&self) -> impl Iterator<Item = ((NodeId, SessionId), RequestId)> {
+        self.held.values().filter_map(|(node, response)| match response {
+            Response::In(id, ToSession::CallReply(reply)) => Some(((*node, *id), reply.request_id)),
+            _ => None,
+        })
     }
 
     pub fn are_slow(&self, now: Instant) -> bool {

@@ -53,9 +53,10 @@ impl Primary {
     ) {
         // The fragments of a write that is then parked would be written in vain.
         let would_wait = fragment.start == 0
-            && (self.parked.first_large_write().is_some()
+            && (self.parked.has_large_write_queued()
                 || !self.takes_large_writes(env)
-                || self.awaits_turn(env.shared.now, env));
+                || self.awaits_turn(env)
+                || !env.replicator.has_link_for_large_write(self.volume));
         if would_wait || !self.has_unwanted_room(fragment.len(), env) {
             return;
         }

@@ -3,9 +3,11 @@
 //!
 //! Records commit in order. Forty writes of 1 MiB take over three seconds on disks that write
 //! 12 MiB/s, and every call behind them would time out. A parked write delays only its own caller.
-//! So a large write is parked while a window of records is uncommitted. While a journal is nearly
-//! full, large writes also enter only at long intervals. If the disks cannot take one in time, it
-//! fails without having changed anything, which fences nobody.
+//! So a large write is parked while a window of records is uncommitted, or the links to the replicas
+//! have spent their budgets. While a journal is nearly
+//! full, large writes also enter only at long intervals. They enter in order of arrival, and
+//! wait for as long as the [queue](super::queues) moves. If it stands still they fail without having changed
+//! anything, which fences nobody.
 //!
 //! [Pacing](super::pacing) gives every process the same rate, and its pauses have a limit. So
 //! hundreds of large writers would raise the price of a byte until mail was slowed too. When there
@@ -14,7 +16,7 @@
 use std::time::Duration;
 
 use emberfs_replication::WINDOW;
-use emberfs_types::{Instant, Journal, Op};
+use emberfs_types::{Journal, Op};
 
 use super::{Env, Job, Primary};
 
@@ -36,12 +38,9 @@ const PRESSURE_MAX: f64 = 0.95;
 /// would otherwise fail meanwhile.
 const INTERVAL: Duration = Duration::from_secs(2);
 
-/// A write that still has to wait after this long fails. If it entered later, its commit could miss
-/// the call's deadline, and that would end its node's session.
+/// A write fails if its queue has not moved for this long. If it entered later, its commit could miss
+/// the call's deadline, and that would fence its process.
 const QUEUED_MAX: Duration = Duration::from_secs(3);
-
-/// No write waits for its turn among many for longer than this, so that none fails because of it.
-const TURN_MAX: Duration = Duration::from_millis(2500);
 
 pub(crate) fn is_large_write(op: &Op) -> bool {
     matches!(op, Op::Write(write) if write.data.len() >= LARGE_WRITE)
@@ -65,12 +64,11 @@ impl Primary {
         env.replicator.uncommitted(self.volume) < window && (pressure < PRESSURE_MAX || is_due())
     }
 
-    /// Whether a large write that has `arrived` must wait for its turn. While commits are slow, the
+    /// Whether a large write must wait for its turn. While commits are slow, the
     /// window holds large writes back, and they need all their time for that.
-    pub(super) fn awaits_turn<J: Journal, S>(&self, arrived: Instant, env: &Env<'_, J, S>) -> bool {
+    pub(super) fn awaits_turn<J: Journal, S>(&self, env: &Env<'_, J, S>) -> bool {
         let now = env.shared.now;
-        now - arrived < TURN_MAX
-            && !self.commits.are_slow(now)
+        !self.commits.are_slow(now)
             && env.shared.pacer.spaces_large_writes(now, env.replicator.pressure(self.volume))
     }
 
@@ -78,25 +76,21 @@ impl Primary {
     pub(super) fn must_wait_for_disks<J: Journal, S>(
         &self,
         job: &Job,
-        env: &Env<'_, J, S>,
+        env: &mut Env<'_, J, S>,
     ) -> bool {
         job.is_large_write()
             && !self.has_sent_ahead(job)
-            && (!self.takes_large_writes(env) || self.awaits_turn(job.arrived, env))
+            && (self.parked.has_large_write_queued()
+                || !self.takes_large_writes(env)
+                || self.awaits_turn(env)
+                || !env.replicator.has_link_for_large_write(self.volume))
     }
 
     pub(super) fn has_waited_too_long<J: Journal, S>(
         &self,
         job: &Job,
-        env: &Env<'_, J, S>,
+        env: &mut Env<'_, J, S>,
     ) -> bool {
-        env.shared.now - job.arrived >= QUEUED_MAX && self.must_wait_for_disks(job, env)
-    }
-
-    /// A writer pauses for as long as it has queued. That halves the queue, so that fewer writes
-    /// reach [`QUEUED_MAX`].
-    pub(super) fn pause_after_queueing(&self, job: &Job, now: Instant) -> Duration {
-        let has_queued = job.is_large_write() && self.commits.are_slow(now);
-        if has_queued { now - job.arrived } else { Duration::ZERO }
+        env.shared.now - job.excused >= QUEUED_MAX && self.must_wait_for_disks(job, env)
     }
 }

@@ -8,6 +8,7 @@ use emberfs_types::{
     EioCause, InodeId, Instant, Journal, NodeId, Op, SessionId, SharedArea, TIMING,
 };
 
+use super::queues::Queue;
 use super::{Env, Job, Primary};
 use crate::message::{Dedup, Opening, RequestId, Response, ToSession};
 
@@ -22,8 +23,8 @@ pub(super) struct Parked {
     damaged: BTreeMap<(SessionId, RequestId), Instant>,
     /// Each node's last request for a session, if the journal had no space for it.
     openings: BTreeMap<NodeId, Opening>,
-    /// Since when the journal has been full. A change's timeout counts from then, because the
-    /// kernel passes on a file's appends one at a time and their waits must not add up (R11).
+    /// Since when the journal has been full, and has made no progress. A change's timeout counts from then,
+    /// because the kernel passes on a file's appends one at a time and their waits must not add up (R11).
     full_since: Option<Instant>,
 }
 
@@ -32,9 +33,26 @@ impl Parked {
         self.jobs.is_empty()
     }
 
-    /// When the oldest large write arrived.
-    pub fn first_large_write(&self) -> Option<Instant> {
-        self.jobs.iter().find(|job| job.is_large_write()).map(|job| job.arrived)
+    pub fn jobs(&self) -> impl Iterator<Item = &Job> {
+        self.jobs.iter()
+    }
+
+    /// Starts the time afresh for the calls in the queues that have moved, and names them.
+    pub fn excuse(
+        &mut self,
+        now: Instant,
+        has_moved: impl Fn(Queue) -> bool,
+    ) -> impl Iterator<Item = ((NodeId, SessionId), RequestId)> {
+        self.full_since = self.full_since.map(|it| if has_moved(Queue::Room) { now } else { it });
+        self.jobs.iter_mut().filter(move |job| job.queue.is_some_and(&has_moved)).map(move |job| {
+            job.excused = now;
+            ((job.node, job.session), job.request.request_id)
+        })
+    }
+
+    /// Whether a large write waits for room. During a pass, only those ahead count.
+    pub fn has_large_write_queued(&self) -> bool {
+        self.jobs.iter().any(|job| job.queue == Some(Queue::Room) && job.is_large_write())
     }
 
     pub fn push_opening(&mut self, node: NodeId, request: Opening) {
@@ -87,9 +105,9 @@ impl Primary {
     /// Starts the time afresh for the reads of files that a busy slow disk has yet to come to.
     pub fn prolong_queued_reads(&mut self, files: &BTreeSet<InodeId>, shared: &mut crate::Shared) {
         let mut reads = BTreeMap::<_, Vec<_>>::new();
-        for Job { node, session, request, arrived, .. } in &mut self.parked.jobs {
+        for Job { node, session, request, excused, .. } in &mut self.parked.jobs {
             if matches!(request.op, Op::Read { .. }) && files.contains(&request.inode) {
-                *arrived = shared.now;
+                *excused = shared.now;
                 reads.entry((*node, *session)).or_default().push(request.request_id);
             }
         }
@@ -120,6 +138,7 @@ impl Primary {
             is_any_early |= job.request.after > session.leased;
             let is_leased = job.request.dedup == Dedup::Leased;
             let is_logged = job.request.returned && !is_leased;
+            let wanted_room = job.queue == Some(Queue::Room);
             let awaits_repair =
                 self.parked.damaged.contains_key(&(job.session, job.request.request_id));
             let Some(job) = (if awaits_repair { Some(job) } else { self.execute(job, env) }) else {
@@ -129,10 +148,13 @@ impl Primary {
                     .shortages
                     .extend(shortage.filter(|_| is_logged).map(|it| (self.volume, it)));
                 is_worth_repeating |= is_leased && is_any_early;
+                if wanted_room {
+                    self.queues.served = env.shared.now;
+                }
                 continue;
             };
             let full_since = self.parked.full_since.filter(|_| job.request.op.mutates());
-            let since = full_since.map_or(job.arrived, |since| since.min(job.arrived));
+            let since = full_since.map_or(job.excused, |since| since.min(job.excused));
             let is_late = env.shared.now - since >= TIMING.parked_max()
                 || self.has_waited_too_long(&job, env);
             if is_late && self.may_fail(&job) {

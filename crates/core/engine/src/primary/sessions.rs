@@ -247,7 +247,7 @@ impl Primary {
             }
             return;
         };
-        let job = |request| Job { node, session: id, request, arrived: now };
+        let job = |request| Job::new(node, id, request, now);
         match request {
             InSession::Renew { sent, heard, history, replay, waiting, callbacks } => {
                 let whole = now + env.shared.lease_term.duration();

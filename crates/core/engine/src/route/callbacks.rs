@@ -295,6 +295,10 @@ impl Route {
         }
         Some((since, files.keys().copied().collect()))
     }
+
+    pub fn owes_callbacks(&self) -> bool {
+        !self.callbacks.is_empty() && !self.is_ready()
+    }
 }
 
 /// Changes that shared a commit arrive together, and are merged into one notification to the kernel.

@@ -2,7 +2,7 @@
 //!
 //! A call times out [`CALL_DEADLINE`] after its system call [began](crate::stalls), or earlier if its
 //! primary has been silent for too long. Takeovers and resends do not move that time. Only a call that
-//! waits for a live holder of a lock is given more.
+//! waits for a live holder of a lock, or [in a queue that moves](super::excuses), is given more.
 //!
 //! A timeout fails that call alone, and leaves the session as it is:
 //!
@@ -29,9 +29,14 @@ use crate::{Output, QueueHead, Shared};
 /// A thread that was woken for an inode's lock, and then overtaken, is asleep again after this long.
 const ASLEEP_AGAIN: Duration = Duration::from_millis(125);
 
-/// When a call times out that has `arrived` now, perhaps `behind` a stall.
-pub(super) fn deadline_for(arrived: Instant, behind: Option<Stall>) -> Instant {
-    behind.map_or(arrived + CALL_DEADLINE, |stall| stall.deadline(arrived))
+/// A change goes to its primary and on to a replica, and may first have to recall a lease.
+const ROUND_TRIPS: u32 = 3;
+
+/// When a call times out that has `arrived` now, perhaps `behind` a stall. However little time that has left it,
+/// distance alone must not fail it.
+pub(super) fn deadline_for(arrived: Instant, behind: Option<Stall>, shared: &Shared) -> Instant {
+    let earliest = arrived + ROUND_TRIPS * shared.distance;
+    behind.map_or(arrived + CALL_DEADLINE, |stall| stall.deadline(earliest))
 }
 
 /// How far a call's timeout has got.
@@ -47,7 +52,7 @@ pub(super) enum Timeout {
 impl Pending {
     /// The earliest time at which the call's system call may have begun.
     pub(super) fn began(&self) -> Instant {
-        self.behind.map_or(self.arrived, Stall::began)
+        self.behind.map_or(self.counted_from(), Stall::began)
     }
 
     /// Cuts a new call's time short, if it has queued behind one that has just timed out.
@@ -112,15 +117,6 @@ impl Route {
         }
     }
 
-    /// Promise 5 limits the wait for what cannot be reached, and a queue that moves is not that.
-    pub(super) fn prolong_queued_reads(&mut self, reads: &[RequestId], now: Instant) {
-        for request_id in reads {
-            if let Some(Sent { pending: it, .. }) = self.sent.get_mut(request_id) {
-                (it.arrived, it.behind, it.deadline) = (now, None, now + CALL_DEADLINE);
-            }
-        }
-    }
-
     pub(super) fn expire_calls<L: RecoveryTable>(
         &mut self,
         writers: &mut Writers<L>,
@@ -134,7 +130,7 @@ impl Route {
             self.ask_about_sleepers(shared);
         }
         // A call that is not late itself must not keep on record the stall that it came after.
-        let late = self.pending().filter(|it| it.is_timed() && now - it.arrived >= LATE);
+        let late = self.pending().filter(|it| it.is_timed() && now - it.counted_from() >= LATE);
         // An administrative call is no system call, and ends with this daemon. A wait for a lock has
         // had no limit until it was interrupted.
         let late = late.filter(|it| {
@@ -180,7 +176,8 @@ impl Route {
             && let (Timeout::NotYet, Some(old)) = (it.timeout, it.behind)
         {
             it.behind = shared.stalls.behind_alone(id, &it.call, it.role, old, started);
-            it.deadline = deadline_for(it.arrived, it.behind);
+            it.behind = it.behind.map(|stall| stall.later_by(it.excuse.total));
+            it.deadline = deadline_for(it.counted_from(), it.behind, shared);
         }
     }
 

@@ -46,6 +46,8 @@ pub(super) enum Wait {
     Inspection,
     /// A lock that it relies on may have passed on, or it has no [tag](super::guarded) for that lock yet.
     OtherSession,
+    /// It is large, and waits for its [turn on the link](super::transfers).
+    Link,
 }
 
 #[derive(Clone, Copy)]
@@ -142,6 +144,9 @@ impl Route {
 
     /// Puts a call back in the queue, and sets off what will end its wait.
     pub(super) fn park(&mut self, mut pending: Pending, wait: Wait, shared: &mut Shared) {
+        pending.is_behind_others =
+            matches!(wait, Wait::EarlierCall | Wait::Session | Wait::DeadChanges(_));
+        pending.awaits_link = matches!(wait, Wait::Link);
         match wait {
             Wait::DeadChanges(dead) => {
                 for request_id in dead {
@@ -151,7 +156,7 @@ impl Route {
             Wait::Inspection => {
                 (pending.uninspected_at, self.awaits_other_session) = (Some(shared.now), true);
             }
-            Wait::OtherSession => self.awaits_other_session = true,
+            Wait::OtherSession | Wait::Link => self.awaits_other_session = true,
             Wait::Release | Wait::Room | Wait::EarlierCall | Wait::Session => {}
         }
         self.queued.push_back(pending);

@@ -58,6 +58,10 @@ impl Liveness {
         self.heard
     }
 
+    pub const fn silence_ended(&self) -> Instant {
+        self.silence_ended
+    }
+
     pub const fn is_unreachable(&self) -> bool {
         self.is_unreachable
     }

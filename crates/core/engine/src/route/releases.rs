@@ -224,7 +224,7 @@ impl Route {
             if is_concerned {
                 // If the hold ends before its caller is answered, it counts against that caller's time (R11).
                 let has_caller = pending.id.is_some() && !is_late && !pending.waits_for_lock();
-                let began = if has_caller { pending.arrived } else { shared.now };
+                let began = if has_caller { pending.counted_from() } else { shared.now };
                 pending.deadline = began + CALL_DEADLINE;
             }
             if is_concerned && is_late && pending.id.is_some() && !pending.waits_for_lock() {

@@ -37,6 +37,15 @@ impl Route {
             return self.confirm_leased(request_id, writers, shared);
         };
         sent.pending.was_lost = repeated;
+        if !self.is_leading() {
+            self.transfers.note_sizes(&sent.pending.call, &answer, &grants);
+        }
+        if sent.weight > 0 {
+            self.tend_transfers(shared.now);
+        }
+        if matches!(sent.pending.call.arrival, Arrival::Logged(_)) && answer.is_ok() && !repeated {
+            self.excuse_followers_of(&sent.pending.call, shared.now);
+        }
         if answer == Err(REVOKED) {
             return self.handle_revoked(sent, writers, shared);
         }
@@ -304,7 +313,8 @@ impl Route {
             let was_uninspected =
                 pending.uninspected_at.is_some_and(|at| at - arrived >= shared.now - at);
             let wait = Wait {
-                arrived,
+                // The time that distance alone explains is no stall.
+                arrived: pending.counted_from() + 2 * shared.distance,
                 deadline,
                 behind,
                 met_silence,

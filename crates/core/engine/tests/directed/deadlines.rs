@@ -368,8 +368,7 @@ fn reads_of_a_small_file_into_large_buffers_do_not_take_turns() {
 
 /// NC7. A link's queue holds 32 MiB.
 #[test]
-#[should_panic(expected = "the replies overflow")]
-fn known_bug_a_crowd_of_large_reads_fits_its_link() {
+fn a_crowd_of_large_reads_fits_its_link() {
     assert!(reads_sent_at_once(1 << 20) <= 32, "the replies overflow");
 }
 

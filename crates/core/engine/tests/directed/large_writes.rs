@@ -81,9 +81,9 @@ fn a_burst_on_slow_disks_is_slowed_and_fails_nothing() {
 }
 
 #[test]
-fn large_writes_that_slow_disks_cannot_take_in_time_fail_alone() {
+fn large_writes_wait_their_turn_on_slow_disks_however_long_that_takes() {
     let (rig, burst) = burst_on_slow_disks(32, MIB);
-    assert!(burst.failures() > 0 && burst.answers.len() - burst.failures() > 25);
+    assert!(burst.failures() == 0 && burst.answers.len() > 25);
     for node in [A, B, C, D] {
         assert_eq!(rig.status(node).counters.fences, 0);
     }
@@ -135,7 +135,7 @@ fn a_crowd_of_large_writers_does_not_slow_mail_while_digestion_lags() {
     assert!(written > 350 * MIB, "the disks are left idle");
 }
 
-/// Even one write from each in every 2.5 s is twice what these disks can digest.
+/// These disks count as slow, and the pressure that this causes paces mail too.
 #[test]
 #[should_panic(expected = "mail has fallen behind")]
 fn known_bug_a_crowd_of_large_writers_on_slow_disks_does_not_slow_mail() {

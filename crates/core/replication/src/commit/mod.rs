@@ -9,4 +9,5 @@ pub(crate) mod primary;
 pub(crate) mod replica;
 pub(crate) mod ship;
 pub(crate) mod trailing;
+pub(crate) mod transit;
 pub(crate) mod two_sites;

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use crate::commit::ack_time::AckTime;
 use crate::commit::backpressure::FILL_EASY;
 use crate::commit::trailing::Trailing;
+use crate::commit::transit::{Lack, Transit};
 use crate::context::Cx;
 use crate::log::Log;
 use crate::message::{Ack, Append, Condition, MembershipUpdate, Mismatch, Topic};
@@ -109,6 +110,7 @@ pub(crate) struct Peer {
     unanswered: Option<Instant>,
     pub is_degraded: bool,
     pub rounds: Rounds,
+    pub transit: Transit,
     /// Whether the replica must answer once more, even if nothing has changed.
     owes_reply: bool,
     probe_at: Instant,
@@ -143,6 +145,7 @@ impl Peer {
             unanswered: None,
             is_degraded: true,
             rounds: Rounds::default(),
+            transit: Transit::default(),
             owes_reply: false,
             probe_at: now,
             probe_wait: PROBE_MIN,
@@ -150,7 +153,7 @@ impl Peer {
     }
 
     /// A peer that may have been one before, in the rounds before this one.
-    pub const fn rejoining_at(self, round: u32) -> Self {
+    pub fn rejoining_at(self, round: u32) -> Self {
         Self { round, first_round: round, ..self }
     }
 
@@ -233,6 +236,12 @@ impl Peer {
         (self.sent, self.flushed) < (other.sent, other.flushed)
     }
 
+    pub fn lack(&self, log: &Log) -> Lack {
+        let sent = self.sent.clamp(log.base().index, log.last().index);
+        let arrived = self.flushed.max(self.held).clamp(log.base().index, sent);
+        Lack { in_flight: log.weight(arrived, sent), unsent: log.weight(sent, log.last().index) }
+    }
+
     /// Whether everything that the replica lacks fits in the window.
     pub fn is_close(&self, log: &Log) -> bool {
         self.flushed >= log.base().index && log.weight(self.flushed, log.last().index) <= WINDOW
@@ -293,6 +302,14 @@ impl Peer {
 
     /// Sends what the window allows, or a probe if one is due. Returns when the next will be.
     pub fn ship(&mut self, cx: &mut Cx<'_>, stream: &Stream<'_>) -> Instant {
+        let due = self.send_what_is_due(cx, stream);
+        let mut transit = std::mem::take(&mut self.transit);
+        let retry_at = transit.settle(cx.now, || self.lack(stream.log));
+        self.transit = transit;
+        due.min(retry_at)
+    }
+
+    fn send_what_is_due(&mut self, cx: &mut Cx<'_>, stream: &Stream<'_>) -> Instant {
         let (log, last) = (stream.log, stream.log.last().index);
         if self.sent < log.base().index {
             self.seek(log.base().index);
@@ -306,6 +323,9 @@ impl Peer {
         let batch_due = self.batch_due(stream).filter(|&due| cx.now < due);
         let may_send = self.is_streaming && !stream.is_suspended && batch_due.is_none();
         while may_send && self.sent < last && log.total(self.sent) < start + WINDOW {
+            if !self.transit.takes_batch(cx, self.node, self.lack(log)) {
+                break;
+            }
             self.send(cx, stream, log.batch(self.sent, last, BATCH).collect());
         }
 

@@ -60,7 +60,11 @@ impl Cx<'_> {
     pub fn foresee_takeover(&mut self, node: NodeId, asked: Instant) {
         let link = self.links.entry(node).or_default();
         let flushes_slowly = link.health.slow && link.health.fill.share() < FILL_EASY;
-        if link.distance.handle_answer(self.now, asked) || flushes_slowly {
+        let is_far = link.distance.handle_answer(self.now, asked);
+        if is_far {
+            self.distance = (self.now - asked, self.now + HOLD);
+        }
+        if is_far || flushes_slowly {
             self.short_term_until = self.now + HOLD;
         }
     }

@@ -1,6 +1,7 @@
 //! Takes the messages of other nodes, and keeps in touch with them: heartbeats, promises and confirmations.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use emberfs_types::{
     Incarnation, Instant, Journal, LeaseTerm, MapRequest, NodeId, SpaceLevel, VolumeId,
@@ -115,6 +116,11 @@ impl<J: Journal> Replicator<J> {
     pub fn suitable_term(&self, term: LeaseTerm) -> LeaseTerm {
         let cx: &Cx<'_> = &self.cx;
         cx.suitable_term(term)
+    }
+
+    /// The steady round trip to a peer that is so far away that the term is shortened, or zero.
+    pub fn distance(&self) -> Duration {
+        if self.cx.now < self.cx.distance.1 { self.cx.distance.0 } else { Duration::ZERO }
     }
 
     /// Sets the term for which this node's primaries ask for promises.

@@ -148,6 +148,13 @@ impl<J: Journal> Replicator<J> {
         due
     }
 
+    pub(crate) fn copy_and_context(
+        &mut self,
+        volume: VolumeId,
+    ) -> Option<(&mut VolumeCopy, &Context<J>)> {
+        Some((self.copies.all.get_mut(&volume)?, &self.cx))
+    }
+
     /// Has every copy advanced in the next turn.
     fn advance_all(&mut self) {
         self.deadline = self.cx.now;

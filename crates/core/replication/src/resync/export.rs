@@ -16,8 +16,12 @@ use crate::resync::pacer::{self, ChunkSize, Direction};
 use crate::resync::resends::Resends;
 use crate::resync::rounds::Rounds;
 use crate::term::{Role, Term};
+use crate::{Claim, Share};
 
 pub(crate) const CHUNKS_IN_FLIGHT: u32 = 4;
+
+/// What a chunk is taken to weigh until it has been read.
+const CHUNK_MAX: usize = 1 << 20;
 
 /// A snapshot pins disk space, so one whose importer has been silent this long is let go.
 const IMPORTER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -43,7 +47,22 @@ struct Export {
     /// Set if the importer has asked for small chunks.
     size: Option<ChunkSize>,
     resends: Resends,
+    /// How many chunks the importer has received. The rest count against its link's budget.
+    received: u32,
+    claim: Claim,
     expires: Instant,
+}
+
+impl Export {
+    fn next_size(&self) -> u64 {
+        self.size.as_ref().map_or(CHUNK_MAX, ChunkSize::bytes).min(CHUNK_MAX) as u64
+    }
+
+    fn note_in_flight(&mut self, now: Instant) {
+        let sent = self.chunks.iter().filter(|it| it.number >= self.received);
+        let sent: u64 = sent.map(|it| it.chunk.body.len() as u64).sum();
+        self.claim.set(now, sent + u64::from(self.is_reading) * self.next_size());
+    }
 }
 
 impl Exports {
@@ -106,6 +125,7 @@ impl VolumeCopy {
                 if export.transfer == transfer && fetch.export.is_none_or(|id| id == export.id) =>
             {
                 export.expires = cx.now + IMPORTER_TIMEOUT;
+                export.received = export.received.max(fetch.received);
                 while export.applied < fetch.applied && export.chunks.pop_front().is_some() {
                     export.resends.note_applied(export.applied);
                     export.applied += 1;
@@ -162,6 +182,8 @@ impl VolumeCopy {
             read_at: pacer::is_paced(wanted).then_some(cx.now),
             size: wanted.is_gentle.then(|| ChunkSize::new(cx.now, &cx.totals.pacer())),
             resends: Resends::default(),
+            received: 0,
+            claim: cx.totals.claim(importer, Share::Repairs),
             expires: cx.now + IMPORTER_TIMEOUT,
         };
         self.exports.running.insert(importer, export);
@@ -195,9 +217,10 @@ impl VolumeCopy {
         let part = SnapshotChunk { transfer, export: id, epoch: self.term.epoch(), number, chunk };
         cx.send(importer, self.volume, Topic::SnapshotChunk(part.clone()));
         export.chunks.push_back(part);
-        if export.size.is_some() {
-            export.resends.postpone(cx.now, export.chunks.iter().map(measure));
-        }
+        // Other volumes' chunks may be ahead of this one.
+        let ahead = export.claim.others(cx.now) as usize;
+        let own = export.chunks.iter().map(measure).filter(|_| export.size.is_some() || ahead > 0);
+        export.resends.postpone(cx.now, own.chain([(number, ahead)]));
     }
 
     /// Asks the shared area for as many chunks as the window allows. Returns when an export will
@@ -209,12 +232,17 @@ impl VolumeCopy {
                 release_snapshot(cx, export.id);
                 return false;
             }
+            export.note_in_flight(cx.now);
             let has_room = export.chunks.len() < CHUNKS_IN_FLIGHT as usize;
             if has_room && !export.is_reading && !export.is_whole {
                 if let Some(read_at) = export.read_at.filter(|&at| at > cx.now) {
                     deadline = deadline.min(read_at);
+                } else if export.claim.ask(cx.now, export.next_size()) == 0 {
+                    deadline = deadline.min(export.claim.retry_at());
                 } else {
                     export.is_reading = true;
+                    export.claim.leave();
+                    export.note_in_flight(cx.now);
                     cx.store(StoreJob::Export(
                         export.id,
                         export.size.as_ref().map_or(usize::MAX, ChunkSize::bytes),

@@ -29,6 +29,9 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDOVER_RETRY: Duration = Duration::from_millis(200);
 const TIMEOUT: Duration = Duration::from_secs(2);
 
+/// How long a node stays after a successor's claim, to tell it of its callbacks. That takes five round trips.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(1500);
+
 /// How long a stop waits for a takeover, and then for the calls that were queued behind that.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(4);
 const QUEUE_PERIOD: Duration = Duration::from_millis(500);
@@ -108,6 +111,8 @@ pub struct Stopping {
     last_ordered: Instant,
     /// Volumes that their successors have yet to claim, or `None` while the node waits for locks.
     leaving: Option<Vec<VolumeId>>,
+    /// Those that they have claimed, and when this node saw that.
+    claimed: Vec<(VolumeId, Instant)>,
     takeover: LateTakeover,
     /// Until when a handover that has waited for a silent lease holder may overrun [`TIMEOUT`].
     recall_until: Instant,
@@ -124,6 +129,7 @@ impl Stopping {
             last_busy: now(),
             last_ordered: now(),
             leaving: None,
+            claimed: Vec::new(),
             takeover: LateTakeover::default(),
             recall_until: Instant::default(),
             is_index_damaged: false,
@@ -152,7 +158,13 @@ impl Stopping {
         leaving.retain(|&volume| {
             let placement =
                 mailboxes.ask(ShardId::of(volume), move |it| it.engine().placement(volume));
-            placement.is_some_and(|placement| placement.primary == me)
+            let is_ours = placement.is_some_and(|placement| placement.primary == me);
+            self.claimed.extend((!is_ours).then(|| (volume, now())));
+            is_ours
+        });
+        self.claimed.retain(|&(volume, at)| {
+            now() - at < SUCCESSOR_TIMEOUT
+                && mailboxes.ask(ShardId::of(volume), move |it| it.engine().owes_callbacks(volume))
         });
         // The node may also have won an election since the last order.
         if is_last_look || now() - self.last_ordered >= HANDOVER_RETRY {
@@ -171,6 +183,11 @@ impl Stopping {
         let now = now();
         if settled.contains(&false) || mount.session().owes_answers() || self.is_handing_over() {
             self.last_busy = now;
+        }
+        if !self.claimed.is_empty() && !self.is_index_damaged {
+            self.last_busy = now;
+            self.recall_until =
+                (now + GRACE_PERIOD).min(self.since + STOP_MAX).max(self.recall_until);
         }
         self.observe_recalls(now, |time_left| {
             mailboxes.ask_all(move |it| it.engine().stays_for_recall(time_left)).contains(&true)
@@ -223,6 +240,7 @@ mod tests {
             since: Instant(0),
             began,
             last_busy: began,
+            claimed: Vec::new(),
             last_ordered: began,
             leaving: Some(Vec::new()),
             takeover: LateTakeover::default(),

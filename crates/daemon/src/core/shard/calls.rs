@@ -379,6 +379,10 @@ impl StallView for EngineStalls<'_> {
         self.0.is_primary_silent(volume)
     }
 
+    fn queue_moved_at(&self, volume: VolumeId) -> emberfs_types::Instant {
+        self.0.queue_moved_at(volume)
+    }
+
     fn fence(&mut self, process: ProcessId, volume: VolumeId) {
         self.0.handle_host(HostEvent::Abandoned(process, volume));
     }

@@ -17,6 +17,8 @@ use crate::page_cache::{Change, Tracked, is_renaming};
 pub trait StallView {
     /// Whether the volume's primary has stopped answering.
     fn is_silent(&self, volume: VolumeId) -> bool;
+    /// When the volume's calls were last known to wait in a queue that moves.
+    fn queue_moved_at(&self, volume: VolumeId) -> Instant;
     /// Fences a process that is about to get `EIO` for a change that may yet be made (R6).
     fn fence(&mut self, process: ProcessId, volume: VolumeId);
 }
@@ -61,6 +63,8 @@ impl Session {
         now: Instant,
         engine: &mut impl StallView,
     ) -> Instant {
+        self.inode_queues.excuse(shard, |volume| engine.queue_moved_at(volume));
+        self.renames.excuse(shard, |volume| engine.queue_moved_at(volume));
         let (overdue, due) =
             self.inode_queues.overdue(shard, now, |volume| engine.is_silent(volume));
         let (renames, renames_due) = self.renames.overdue(shard, now, is_renaming);

@@ -37,6 +37,10 @@ impl StallView for &Shared {
         true
     }
 
+    fn queue_moved_at(&self, _: VolumeId) -> emberfs_types::Instant {
+        emberfs_types::Instant::default()
+    }
+
     fn fence(&mut self, _: ProcessId, _: VolumeId) {
         self.has_fenced.store(true, Ordering::SeqCst);
     }
