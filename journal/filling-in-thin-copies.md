@@ -25,7 +25,7 @@ So for the hours of that import T confirmed nothing, and the volume was worse of
    A source reads them on its thread for exports. At first it read them as it does a repair's, with the priority of callers, who would then have queued behind every fill-in for a slow disk.
 4. Bytes that every full copy in reach has damaged become damaged blocks, as they would in an import. Otherwise one bad block would keep all later ones on two disks.
    A copy that is bare or unreadable does not count as having them damaged. The owner is not erased while any copy is damaged.
-5. T stops asking while its space is *tight*, which is after ageing has begun and before the disk is low. A disk that is low could not stand in for a failed copy. After 10 s of that, `status` says so.
+5. T stops asking while its space is *tight*, which is after ageing has begun and before the disk is low. A disk that is low could not stand in for a failed copy. After 10 s of that, `status` says so, and the planner takes any other node that it can.
 6. When nothing is absent, T sets its horizon to zero, flushes that, and tells the primary, which makes the seat a full one. Until then the seat has its owner, who may return.
 7. The planner repeats its order, and T stops 5 s after the last. So a takeover needs no state, and a change of plan no message.
 

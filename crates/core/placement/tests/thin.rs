@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use emberfs_placement::{Fleet, Leveler, Order, Planner, Step, Target, successor};
-use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus, WaitingFor};
+use emberfs_replication::{FillIn, ReplicaStatus, RoleName, VolumeStatus, WaitingFor};
 use emberfs_types::{
     Instant, Member, MemberState, NodeId, Placement, Position, ThinSeat, VolumeId,
 };
@@ -197,6 +197,27 @@ fn the_only_spare_node_is_filled_in_even_while_the_other_replica_is_behind() {
     assert!(matches!(primary.next_order(2 * GRACE), Some((_, Order::FillIn(V)))));
     primary.copy.replicas[1].degraded = false;
     assert_eq!(primary.next_order(1), Some((0, Order::FillIn(V))));
+}
+
+#[test]
+fn a_thin_copy_without_room_for_its_old_bytes_gives_way_if_any_node_can_take_its_place() {
+    for nodes in [4, 9] {
+        let mut primary = Primary::new(nodes, false);
+        for member in &mut primary.members {
+            member.rack = Some(site(member.node).to_string());
+        }
+        let seat = primary.lend(B);
+        assert!(matches!(primary.next_order(2 * GRACE), Some((_, Order::FillIn(V)))));
+        primary.copy.fill_in = Some(FillIn::NoRoom);
+        let order =
+            (0..5).filter_map(|_| primary.next_order(1)).find(|it| it.1 != Order::FillIn(V));
+        if nodes == 4 {
+            assert_eq!(order, None);
+        } else {
+            let (leaving, joining) = replacement(order);
+            assert_eq!((leaving, site(joining)), (seat.node, site(B)));
+        }
+    }
 }
 
 #[test]

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
+use emberfs_replication::{FillIn, ReplicaStatus, RoleName, VolumeStatus};
 use emberfs_types::{Instant, MemberState, NodeId, VolumeId};
 
 use crate::fleet::{owner_of, shuffle};
@@ -285,7 +285,13 @@ impl Planner {
                     + usize::from(it == leaving || is_beside_thin(it))
             };
             let is_fit = |it| (it != leaving || may_fill_in) && is_allowed(it);
-            self.choose(fleet, copy, leaving, |it| is_fit(it).then(|| cost(it)))
+            let best = |passed_over| {
+                let is_fit = |it| is_fit(it) && Some(it) != passed_over;
+                self.choose(fleet, copy, leaving, |it| is_fit(it).then(|| cost(it)))
+            };
+            // A thin copy that lacks room gives way to any other node, even one of another group.
+            let cramped = thin.filter(|_| copy.fill_in == Some(FillIn::NoRoom));
+            cramped.and_then(|node| best(Some(node))).or_else(|| best(None))
         };
         if self.awaits_site(fleet, copy, owner) {
             let up = self.probes.mostly_up(now, fleet.neighbours(owner), self.grace_for(copy))?;
