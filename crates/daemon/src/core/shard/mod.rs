@@ -126,6 +126,8 @@ pub struct Shard {
 
     /// How far the engine knows the journal to be durable.
     flushed: JournalMark,
+    /// How far the shard had appended by the end of its last turn.
+    appended: JournalMark,
     /// When the present turn began, and when the next is wanted.
     now: Instant,
     deadline: Instant,
@@ -133,7 +135,7 @@ pub struct Shard {
     tend_at: Instant,
     /// Whether the thread was polling when this turn began.
     is_polling: bool,
-    /// Whether the library has had calls since the last whole turn, other than a few polls.
+    /// Whether there have been calls since the last whole turn, other than a few polls.
     has_traffic: bool,
     /// Whether this turn has had only walks that were answered directly, and closes. Those change no permit.
     has_only_looked: bool,
@@ -218,6 +220,7 @@ impl Shard {
             replies: Replies::default(),
             jobs: Vec::new(),
             flushed: JournalMark::default(),
+            appended: JournalMark::default(),
             now: Instant::default(),
             deadline: Instant::default(),
             tend_at: Instant::default(),
@@ -366,18 +369,16 @@ impl Shard {
     }
 
     fn hand_in(&mut self, poller: &mut Poller) -> Result<(), Error> {
-        let mut has_traffic = std::mem::take(&mut self.has_traffic);
         self.has_only_looked =
             self.messages.is_empty() && self.inputs.is_empty() && self.now < self.deadline;
         self.report_flush()?;
         self.admit_library_calls();
 
-        let appended = self.engine.journal_mut().appended();
         let mut messages = std::mem::take(&mut self.messages);
         for (from, wire) in messages.drain(..) {
             match wire {
                 Wire::Engine(message) => {
-                    has_traffic |= message.is_part_of_call();
+                    self.has_traffic |= message.is_part_of_call();
                     self.engine.handle_message(from, message);
                 }
                 Wire::Heartbeat(number, message) => {
@@ -390,22 +391,13 @@ impl Shard {
             }
         }
         self.messages = messages;
-        has_traffic |= self.engine.journal_mut().appended() != appended;
         let mut inputs = std::mem::take(&mut self.inputs);
         for input in inputs.drain(..) {
-            has_traffic |= matches!(input, Input::MountCall(..) | Input::Forwarded(..));
+            self.has_traffic |= matches!(input, Input::MountCall(..) | Input::Forwarded(..));
             self.handle_input(input);
         }
         self.inputs = inputs;
 
-        if has_traffic {
-            poller.note_traffic(self.now);
-            let fill = self.engine.journal_mut().fill();
-            self.common.store.set_urgent(fill >= FILL_URGENT);
-            if fill >= FILL_BACKLOG {
-                self.common.pace.note_backlog();
-            }
-        }
         if self.engine.share_deadline() <= self.now {
             self.take_outputs(poller)?;
             self.engine.admit_share();
@@ -461,6 +453,7 @@ impl Shard {
             again |= self.report_flush()?;
             self.replies.deliver(&self.common.completions, self.now);
         }
+        self.note_load(poller);
         if self.library.has_new_changes() {
             self.confirm_changes();
         }
@@ -489,6 +482,21 @@ impl Shard {
             }
         }
         Ok(())
+    }
+
+    /// Tells the thread, the pace and the store what the turn has brought. It follows the engine's turn,
+    /// since a replica writes its records only there.
+    fn note_load(&mut self, poller: &mut Poller) {
+        let journal = self.engine.journal_mut();
+        let (appended, fill) = (journal.appended(), journal.fill());
+        let has_appended = std::mem::replace(&mut self.appended, appended) != appended;
+        if std::mem::take(&mut self.has_traffic) || has_appended {
+            poller.note_traffic(self.now);
+        }
+        self.common.store.set_urgent(fill >= FILL_URGENT);
+        if fill >= FILL_BACKLOG {
+            self.common.pace.note_backlog();
+        }
     }
 
     /// Takes the engine's outputs, and hands in the calls that its answers lead to, until there are
