@@ -36,4 +36,4 @@ While one of three racks is down, a rebuild must share another. Only `rebalance`
 | Undo only what this planner has done | It forgets that at each change of primary. |
 | **Separate any two** | Chosen. It waits until three quarters of the better nodes have been up for the grace, and moves one copy at a time on each primary. |
 
-The price is that an operator can no longer keep two copies in one rack. `status` has always called that degraded.
+The price is that an operator can no longer keep two copies in one rack. `status` has always called that degraded. Case RK1 has a rack die and return.
