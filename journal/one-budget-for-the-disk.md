@@ -45,11 +45,17 @@ In case LM2 the nodes lack processors, and all 32 seats were taken about 14 s af
 | appends of one byte | 0.5 | 150 to 210 MB | 72 to 114 MB |
 
 A primary's tail has a tree node, an inode, a name and five queued changes for each such file, or about 3 KB. Nothing counted those. Now each undigested record of a primary counts 1.5 KB,
-and writers are slowed from half of `journal_mb`, or 32 MB at least. They are never stopped for it. The history for absent copies came on top of the undigested records, and now gets what they leave.
+and writers are slowed from half of `journal_mb`, or 32 MB at least. They are never stopped for it. With files of one byte the primary's heap then peaked at 133 MB, although that run had three cores and made 40% fewer files.
+The history for absent copies came on top of the undigested records, and now gets what they leave.
 
 **What is not solved (FL3).** With a replica dead, a history of 127 MB took about 175 MB on a replica, and 230 to 250 on the primary. Size classes and each record's handles explain a sixth more, and not the rest.
 Keeping mimalloc's full pages with their thread changed nothing. Letting any thread reclaim a page when it frees a block saved 35 MB on the primary in one run, which is too little evidence.
 Counting history at its true cost would meet the manual's figure, but a returning replica would then need a snapshot after half as long.
+
+## Removing a large file
+
+A file's removal is one batch, which reads all its extents. With a million of them in the cache, that took the digest thread 0.3 s. A default journal absorbs about 3 s of a server's peak before it slows anyone.
+So it takes ten million extents to be noticed, and we left it.
 
 ## Making digestion cheaper
 

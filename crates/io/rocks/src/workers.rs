@@ -10,8 +10,8 @@ use bytes::Bytes;
 use emberfs_host::{BulkWork, give_way, on_bulk_processors};
 use emberfs_store::{Exports, Fault, INLINE_MAX, Medium, read_patch};
 use emberfs_types::{
-    Block, Damage, ExportId, Fetch, Lack, Patch, Record, StoreEvent, StoreJob, Supply, VolumeId,
-    Wanted,
+    Block, Damage, ExportId, Fetch, Index, Lack, Patch, Record, StoreEvent, StoreJob, Supply,
+    VolumeId, Wanted,
 };
 
 use crate::cold::WaitingImports;
@@ -58,34 +58,10 @@ pub fn digest(
 ) {
     let mut cold_exports = BTreeMap::<ExportId, Sender<ExportJob>>::new();
     let mut run = |job, scrub: &mut PendingScrubs, imports: &mut WaitingImports| {
-        let behind = match job {
-            StoreJob::DigestAhead(.., behind) => Some(behind),
-            _ => None,
-        };
         match job {
-            StoreJob::Digest(volume, records) | StoreJob::DigestAhead(volume, records, _) => {
-                let sizes = || records.iter().map(|record| record.body.len() as u64);
-                let blobs = sizes().filter(|&size| size > INLINE_MAX as u64).sum();
-                hold_to_limit(shared, sizes().sum())?;
-                let pause = lock(&shared.space_monitor).backpressure(blobs);
-                // A service that is stopping finishes its jobs without pauses.
-                _ = pause.is_zero() || shared.sleep(pause);
-                let digest = |records: &[Record]| {
-                    let digest = || lock(&shared.writer).digest_ahead(volume, records, behind);
-                    with_room(shared, blobs, digest)
-                };
-                // The digest of the whole batch, below, skips these records, and reports any damage
-                // that they hit.
-                if let Some(prefix) = scrub.prefix(volume, &records) {
-                    drop(digest(prefix)?);
-                    scrub.take_due_snapshots(shared);
-                }
-                let event = digest(&records)?;
-                let mut counters = lock(&shared.counters);
-                counters.digested_records += records.len() as u64;
-                counters.digested_bytes += sizes().sum::<u64>();
-                drop(counters);
-                shared.report(event.unwrap_or_else(StoreEvent::Damaged));
+            StoreJob::Digest(volume, records) => fold(shared, scrub, volume, &records, None)?,
+            StoreJob::DigestAhead(volume, records, behind) => {
+                fold(shared, scrub, volume, &records, Some(behind))?;
             }
             StoreJob::Import(volume, chunk) => imports.push(volume, chunk),
             StoreJob::Unstage(volume) => {
@@ -158,6 +134,39 @@ pub fn digest(
         Ok::<_, Stopped>(())
     };
     while turn().is_ok() {}
+}
+
+/// Digests one batch.
+fn fold(
+    shared: &Shared,
+    scrub: &mut PendingScrubs,
+    volume: VolumeId,
+    records: &[Record],
+    behind: Option<Index>,
+) -> Result<(), Stopped> {
+    let sizes = || records.iter().map(|record| record.body.len() as u64);
+    let blobs = sizes().filter(|&size| size > INLINE_MAX as u64).sum();
+    hold_to_limit(shared, sizes().sum())?;
+    let pause = lock(&shared.space_monitor).backpressure(blobs);
+    // A service that is stopping finishes its jobs without pauses.
+    _ = pause.is_zero() || shared.sleep(pause);
+    let digest = |records: &[Record]| {
+        let digest = || lock(&shared.writer).digest_ahead(volume, records, behind);
+        with_room(shared, blobs, digest)
+    };
+    // The digest of the whole batch, below, skips these records, and reports any damage
+    // that they hit.
+    if let Some(prefix) = scrub.prefix(volume, records) {
+        drop(digest(prefix)?);
+        scrub.take_due_snapshots(shared);
+    }
+    let event = digest(records)?;
+    let mut counters = lock(&shared.counters);
+    counters.digested_records += records.len() as u64;
+    counters.digested_bytes += sizes().sum::<u64>();
+    drop(counters);
+    shared.report(event.unwrap_or_else(StoreEvent::Damaged));
+    Ok(())
 }
 
 /// Waits this long at most for a job, unless one is there already.
