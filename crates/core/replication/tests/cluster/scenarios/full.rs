@@ -240,15 +240,15 @@ fn many_volumes_that_have_lost_both_replicas_leave_half_of_the_journal_to_others
     assert!((0.2..0.5).contains(&fill), "the journal is filled to {fill}");
 }
 
-/// The disks digest 2 MB/s, and are offered twice that.
+/// The disks digest 8 MB/s, and are offered ten times that.
 #[test]
 fn a_journal_with_many_volumes_frees_room_steadily_while_digestion_lags() {
     let setup =
-        Setup { volumes: VOLUMES, log_bytes: 16 << 20, record_bytes: 32 << 10, has_drift: false };
+        Setup { volumes: VOLUMES, log_bytes: 128 << 20, record_bytes: 128 << 10, has_drift: false };
     let mut world = World::unstarted(1, setup);
     world.write_interval = Some(ms(50));
     for node in FOUNDERS {
-        world.node(node).digest_per_byte = Duration::from_nanos(500);
+        world.node(node).digest_per_byte = Duration::from_nanos(125);
     }
     world.each(World::start);
     world.run(ms(8000));
