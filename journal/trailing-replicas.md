@@ -2,7 +2,10 @@
 
 > - **Problem.** With every node loaded, sending, receiving and the replicas' turns are about two fifths of the engine's time. [A fleet of small machines](where-the-time-goes.md#249-servers-with-the-mirror-and-the-commit-lane) fell behind, and sent 88,000 TCP segments a second from each.
 > - **Options.** One connection for each peer. Merged heartbeats. Notices that ride on records. One replica that gets its records in batches.
-> - **Decision.** None. The first three have nothing to gain. [The fourth is written](trailing-replicas.patch), but it gained no throughput where it would be switched on.
+> - **Decision.** On a busy node whose replicas are far away, one of them trails. Probes wait as long as acknowledgements usually take. That removes a third of the segments.
+>   One connection for each peer [is written](one-connection.patch), and left out.
+
+[The second attempt](#the-second-attempt-among-far-replicas) made that decision. The first, on an idle machine with near replicas, had adopted nothing, and comes first here.
 
 The runs had 32 virtual processors, at `opt-level = 2` without assertions. Variants alternated every 400 ms within a run.
 
@@ -23,7 +26,7 @@ So a commit costs two records and two acknowledgements, and little else. Only th
 
 ## One replica trails
 
-In the patch, once an engine thread averages over 85%, one replica gets a volume's records when they weigh 22 KB, or after 20 ms. A record that is still uncommitted after twice the usual time goes to both, and they change places.
+In that trial, once an engine thread averages over 85%, one replica gets a volume's records when they weigh 22 KB, or after 20 ms. A record that is still uncommitted after twice the usual time goes to both, and they change places.
 It changes no message. In virtual time it saves a third of them, at any distance. These runs forced it on and off. Times are the p99 in ms of the median slice.
 
 | | the engines' time in turns, in cores | p99 |
@@ -42,8 +45,6 @@ acknowledgements until the records have gone to both.
 An independent check paused each replica, slowed each disk and killed the primary, and found nothing lost or wrong. It could not show that trailing had begun, since nothing reports that.
 It also saw that if the primary's own disk is slow but not sick, every commit waits for the second replica's batch.
 
-What is left: try it on real machines, where a packet costs more than on loopback.
-
 ## Other trials on the way
 
 None gained beyond the noise, which is about a fifth of a p99. All are on disk unless they say otherwise.
@@ -56,3 +57,56 @@ None gained beyond the noise, which is about a fifth of a p99. All are on disk u
 | It has real-time priority and no fixed processor | 1.59 to 1.47 in one run, and 2.35 to 2.66 with every node loaded |
 | A large message enters 128 KB at a time, or has two shares on their way | 1.77 to 1.76 or 1.73, but 2.4 to 3.1 or 3.0 with every node loaded. Such a delivery is a fifth quicker. |
 | No read hints for the replicas | 1.93 to 1.75; on tmpfs 0.68 to 0.67 |
+
+## The second attempt, among far replicas
+
+On 24 machines a server sent 85,000 segments a second, against the floor's 31,000. Both figures include the tunnel's own.
+`scripts/crowded` counts only the node's. A server makes about 3,600 group commits a second, so the least is 7,200: one record and one acknowledgement for each.
+Bare replication to two replicas needs 12,400 for its 3,100 writes.
+
+These are node 1's messages a second, in two samples of one run each. The machine was so busy that the node made only about 1,100 writes a second, in both.
+
+| | records | probes | acknowledgements | heartbeats, promises and journals' reports | hints | segments |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 2,540; 2,670 | 1,010; 1,410 | 2,520; 3,010 | 2,170 | 320 | 8,600 |
+| with trailing and patient probes | 1,450; 1,970 | 80; 130 | 950; 1,070 | 2,170 | 310 | 4,200 |
+
+The first count had missed two things, since it was made on a fast link at a quarter of the load.
+
+- **Probes grew with the load.** One left 10 ms after the last record, if that was still unacknowledged, and drew an answer. So slower nodes sent more. The wait is now twice the time after which an acknowledgement is late.
+- **One large message counted as a burst.** Its acknowledgements then took a second connection, so TCP acknowledged both separately, and each shard had such a connection to most peers. A burst now needs 1 MiB.
+
+Hints also wait up to 100 ms for a ride. Heartbeats cost about 60 segments a second for each peer, and TCP's bare acknowledgements are a fifth of all. Both are as they were.
+
+### When a replica trails, and which
+
+| question | choice | why |
+| --- | --- | --- |
+| When? | From 600 group commits a second on the node, if most heartbeats to both replicas take over 1 ms | The first attempt went by the threads' load. With near replicas the race is worth a third of the p99. The time of a commit would be a poor sign, since it rises when a disk stalls, which is when the race pays. |
+| Which? | The slower to acknowledge, with a margin of a quarter against flapping. A thin copy always. | The other has the longer log, and so takes over. |
+| For how long? | Until the next multiple of 40 ms, with a phase for each peer, or 48 KiB | TCP acknowledges the last reply by itself after 40 ms. |
+| What if the other is late? | After its mean time and twice its deviation, the record goes to both. So do all others, until it and the primary's own disk have caught up. | The first attempt had not watched the primary's disk. |
+
+A confirmation follows the same choice. It used to ask the second replica after 200 µs, which at a distance was always.
+
+These are three alternating runs at the whole load on an idle machine, whose host stole up to 0.8 of a core, and most from the second row. Times are in ms.
+
+| | writes a second | p50 | p99 | segments a second | the tunnel's cores |
+| --- | --- | --- | --- | --- | --- |
+| before | 2,814; 3,021; 3,025 | 29; 20; 14 | 567; 344; 138 | 15,500 | 0.46 |
+| patient probes | 2,972; 2,933; 2,986 | 20; 25; 27 | 320; 448; 352 | 14,200 | 0.46 |
+| and trailing | 3,081; 2,901; 3,078 | 14; 11; 11 | 385; 115; 189 | 10,600 | 0.37 |
+
+The engine's threads were saturated in all three, so their time did not fall. The gains of the changes to hints, bursts and confirmations were not measured by themselves.
+
+**The price.** A commit whose replica stalls takes about twice as long, once. A committed record is on only two copies for up to 40 ms longer.
+And if one site is clearly the nearer, it takes over all of a lost server's volumes, until they are levelled.
+
+### One connection for each peer
+
+In [the patch](one-connection.patch), while the node works to [a beat](pace.md), all shards post their records and acknowledgements for one peer to one shard. That holds them for two beats, and writes once. It needs no new message.
+
+It at least halves the segments again. But a commit then passes four more queues, and waits at each for a thread's pass, which is longest when the node is busiest.
+On a starved machine, in one run each at 70% of the load, node 1 made 530 writes a second with it and 1,316 without. Its peers made 592 and 3,322.
+
+What is left to gain is small. Sockets, TLS, encoding and all of replication are about a seventh of the daemon's profile, and no function has more than 0.3%, apart from copying.
