@@ -1,5 +1,7 @@
 # Polling on a machine whose cores are all busy
 
+The limit on this page has given way to [the pace](pace.md).
+
 ## The problem
 
 After [callers stopped yielding](never-yielding.md), an otherwise idle machine showed a regression that no shared one had. With a loop at nice 19 on each of
