@@ -40,9 +40,19 @@ No volume may then go 5 s without committing what it has. After the faults each 
 
 Before the fix, and before any fault was aimed at a fill-in, 3 of the first 200 seeds failed, each with CR1. `--seats --unfinalized` still shows that.
 
+After the fix we ran 8,500 seeds, on three builds, of which only the last 2,500 had the planner that probes its candidates. None broke either rule, lost a write or gave a wrong answer. Five failed otherwise, all with two domains 120 ms apart:
+
+| seeds | what happened |
+| --- | --- |
+| 1322, 2354, 5205 | A call got a needless `EIO` about 4 s after the first fault. That is QS1, which is open. |
+| 5254, 10953 | Making the files, or reading them back, went on steadily but took over the simulator's 20 s. The first never reached its faults. |
+
+An earlier sweep met J15b: a far primary handed over by itself, its successor died 1.3 s later, and a call was charged for both. The scenario now counts that handover as it does an ordered one, beside which a fault may fail calls.
+It has no owner that returns without its slow disk, no disk that fills up with old bytes, and none of the operator's commands but a handover and a drain. It was not run against the code that had CR2 to CR6.
+
 ## What it costs
 
-In case CR9 the third copy was whole 20 s after the death, of which 8 were the planner's wait. T took in 400 MB through a main disk of 300 MB, and never said that it was full. That is one run, on a busy machine, with slow disks in memory.
+In case CR9 the third copy was whole 19 to 21 s after the death, of which 8 were the planner's wait. T took in 400 MB through a main disk of 300 MB, and never said that it was full. Those are three runs, on a busy machine, with slow disks in memory.
 
 A source reads old bytes in the order of inodes, and a pack has them in the order of directories. So on a real slow disk a fill-in may take a seek for each file, where a rebuild on another node streams whole packs. We have not timed that.
 At 100 seeks a second, a million old messages take three hours. Each patch also waits until T has digested as far as its source, so a node that digests slowly fills in slowly.
