@@ -3,7 +3,7 @@
 > - **Problem.** With every node loaded, sending, receiving and the replicas' turns are about two fifths of the engine's time. [A fleet of small machines](where-the-time-goes.md#249-servers-with-the-mirror-and-the-commit-lane) fell behind, and sent 88,000 TCP segments a second from each.
 > - **Options.** One connection for each peer. Merged heartbeats. Notices that ride on records. One replica that gets its records in batches.
 > - **Decision.** On a busy node whose replicas are far away, one of them trails. Probes wait as long as acknowledgements usually take. That removes a third of the segments.
->   One connection for each peer [is written](one-connection.patch), and left out.
+>   One connection for each peer [is written](one-connection.patch). It removes up to a third more, but is left out until real machines have tried it.
 
 [The second attempt](#the-second-attempt-among-far-replicas) made that decision. The first, on an idle machine with near replicas, had adopted nothing, and comes first here.
 
@@ -104,9 +104,23 @@ And if one site is clearly the nearer, it takes over all of a lost server's volu
 
 ### One connection for each peer
 
-In [the patch](one-connection.patch), while the node works to [a beat](pace.md), all shards post their records and acknowledgements for one peer to one shard. That holds them for two beats, and writes once. It needs no new message.
+In [the patch](one-connection.patch), while the node works to [a beat](pace.md), all shards post their records and acknowledgements to the first shard. That writes each peer's once in a turn.
+Heartbeats already took that way, so it needs no new message. The first attempt's sum had assumed short passes.
 
-It at least halves the segments again. But a commit then passes four more queues, and waits at each for a thread's pass, which is longest when the node is busiest.
-On a starved machine, in one run each at 70% of the load, node 1 made 530 writes a second with it and 1,316 without. Its peers made 592 and 3,322.
+These are three alternating runs of a prototype, at the whole load on an idle machine with a quiet host. Times are in ms.
 
-What is left to gain is small. Sockets, TLS, encoding and all of replication are about a seventh of the daemon's profile, and no function has more than 0.3%, apart from copying.
+| | p50 | p99 | segments a second | cores in all | the tunnel's |
+| --- | --- | --- | --- | --- | --- |
+| each shard has its own links | 9.3; 10; 10.4 | 54; 141; 76 | 10,750 | 4.70 | 0.37 |
+| the first shard's, without waiting | 10.7; 9.2; 9.6 | 178; 36; 44 | 6,900 | 4.55 | 0.30 |
+| the first shard's, held for 1 ms | 10.9; 11; 11.1 | 29; 39; 45 | 4,050 | 4.40 | 0.23 |
+| a shard for each peer, held for 1 ms | 11.4; 13.1; 11 | 32; 55; 36 | 3,900 | 4.48 | 0.25 |
+
+Holding records would break the rule that they are shipped within 0.5 ms (R2). So the patch holds only acknowledgements and heartbeats, for two beats.
+At half the load on a busy machine, in one run each, it sent 6,570 segments against 7,860. Its p50 was 12 ms against 9.2, and its p99 69 against 59.
+
+**The price.** A commit passes four more queues, and waits at each for a thread's pass. That adds up to 1 ms here, and more on a starved machine.
+On one with three runnable threads for each core, the last row's design made 530 writes a second and separate links 1,316, in one noisy run each. The fleet is starved in that way, so a saving of 3 to 6% of the processors was not enough to adopt it untried.
+The first shard's thread also encrypts all of a busy node's records, and a large message delays the other volumes' records for the same peer.
+
+What is left to gain is small. Without it, sockets, TLS, encoding and all of replication were about a seventh of the daemon's profile.
