@@ -42,15 +42,16 @@ These are the one round on the idle machine from which nothing was stolen, with 
 | a beat, and no mirrors | 10 / 98 | 4.62 | 1.99; 0.54 | 0.22 | 190 |
 | a beat, at a real-time priority | 17 / 206 | 4.69 | 2.11; 0.01 | 0.25 | 242 |
 
-The old build's best p99s, in other rounds, were 138 and 151, with two saturated threads. We have not measured these by themselves: the third thread, covering under a beat, keeping the beat through short gaps,
-and taking replies back from a completion thread that is held up. The last three are meant for stolen processors.
+The old build's best p99s, in other rounds, were 138 and 151, with two saturated threads. We then had threads keep the beat through short gaps, and take replies back from a completion thread that is held up.
+Three runs on a quiet host gave medians of 8.2 to 8.9 and **p99s of 42, 26 and 40**, at 4.6 cores. A real-time priority gave 778, 105 and 140 there.
+We have not measured those two changes by themselves, nor the third thread, nor covering under a beat.
 
 An idle node's first thread went from 0.16 cores to 0.05, on the busy machine, once only calls and appended records counted as traffic.
 
 ## What lost, and what we got wrong
 
 - **Engine threads that wake callers themselves under a beat.** That saves 0.15 cores, but two threads then carried 2,800 writes a second in place of 3,050. With three it made no difference.
-- **A real-time priority.** The engine's wait for a core vanished, and the p99 got worse in all three rounds. So that wait is not what limits a node.
+- **A real-time priority.** The engine's wait for a core vanished, and the p99 got worse in all six runs. So that wait is not what limits a node.
 - **A fourth thread on six cores** only waited longer for a core.
 - **No mirrors.** The next batch vouches for each, which saves a quarter of the bytes and costs a flush. We kept them, since the disk was under half busy on the fleet and its flush took 1.5 ms.
 - **Counting work of a low priority as work.** Beside eight loops at nice 19, nobody polled, and half a server's load had a p99 of 288 ms in place of 8. Our reading is that a caller which sleeps waits out the loop's time slice.
