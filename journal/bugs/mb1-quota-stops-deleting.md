@@ -12,19 +12,25 @@ To open a folder that has changed, Dovecot appends about 100 bytes to `dovecot.i
 
 ## Fix
 
-The holder of a lock file may write into a reserve beyond the quota: 1% of it, and at least 1 MiB. Its node says so in a flag that calls already had, from version 6 on.
-A message's text is written without a lock, so a delivery is still refused. Once the reserve is used up the worker is killed as before, and so ML12 stays fixed.
+Where lock files are used, the last 1% of the quota is a reserve for the writes of their holders. The holder's node says so in a flag that calls already had, from version 6 on.
+A message's text is written without a lock, so a delivery is refused first. Once the reserve is used up the worker is killed as before, and so ML12 stays fixed.
 
-- We did not spare that write from the kill. ML12's table has the result: with a kill only for `dovecot-uidlist`, 3 of 934 messages were lost. So the kill stays.
-- A reserve that begins at the quota would not help a volume whose quota has been lowered. So it begins at the least usage since the quota was set or the primary began, if that is more.
-- A limit on the size of each write would add nothing to that bound.
+| option | why not |
+| --- | --- |
+| Spare that write from the kill | ML12's table has the result: with a kill only for `dovecot-uidlist`, 3 of 934 messages were lost. |
+| A reserve beyond the quota, or beyond the usage if that is more | We built this first, and an independent check replaced it. It broke the promise that a change over a quota fails, and each takeover renewed it, so the excess had no bound. |
+| A fixed reserve beyond the quota | It has a bound, but breaks the same promise. |
+| A reserve in every volume | Programs without lock files would lose 1% for nothing. |
+
+## What is left
+
+A volume whose quota is set below its usage has no reserve, since every new block there is over the quota. Case MB1 does that, and stays an expected failure.
 
 ## Test
 
-Case MB1, and `only_the_holder_of_a_lock_file_may_write_past_the_quota_and_only_into_the_reserve`.
-Case ML12a no longer met a refusal, so it now uses the reserve up before each copy. It still demands that a worker is killed, and judges the UIDs as before.
+Case MB1f, and `only_the_holder_of_a_lock_file_may_use_the_reserve_and_nobody_passes_the_quota`.
 
 ## Cost
 
-Any user can pass the quota by the reserve, by making a lock file, and can so use it up for the others. Each takeover of a volume that is over its quota gives it another. Full disks have no reserve.
-A write that is not logged looks through its shard's lock files.
+Any user can make a lock file, and so begin the reserve or use it up. A new primary does not keep it until a lock file is made. Full disks have no reserve.
+Every write waits for the primary from 16 MiB before the reserve. A write that is not logged looks through its shard's lock files.

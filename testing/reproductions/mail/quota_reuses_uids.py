@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """ML12. While ada's volume is over its quota, her clients copy messages into a folder, which takes only room in Dovecot's own files.
-Another holder of a lock file has used up the reserve beyond the quota. When there is room again, she appends to it.
+When there is room again, she appends to it.
 
 Right: no UID of that folder ever stands for two messages. At the quota she can still read her inbox, and a delivery is put
 off in words. In the control there is always room.
@@ -8,14 +8,12 @@ off in words. In the control there is always room.
 
 import contextlib
 import re
-import shlex
 import time
 
 import rig
 import site3
 
 COUNT = 30
-FILLER = """set -C; : >dovecot-uidlist.lock; block=$(printf %4096s); while echo -n "$block" >>filler; do :; done; rm dovecot-uidlist.lock"""
 
 
 def session(folder):
@@ -31,7 +29,7 @@ def case():
     for number in range(COUNT):
         client.ask("APPEND INBOX", site3.letter(f"m{number}"))
     client.close()
-    # Two seconds after a folder's last change, Dovecot records that it has seen all. Without the reserve it could not.
+    # Two seconds after a folder's last change, Dovecot records that it has seen all. At the quota it could not (MB1).
     session("INBOX"), time.sleep(3), session("INBOX")
 
     def look():
@@ -41,7 +39,6 @@ def case():
     for number in range(COUNT):
         client = session("INBOX")
         site[1].must(f"emberfs volume set {site.volumes[0]} --quota-bytes {'1G' if rig.CONTROL else 1000}")
-        rig.CONTROL or site[1].must(f"cd {site.volumes[0]} && bash -c {shlex.quote(FILLER)}")
         with contextlib.suppress(OSError, site3.Refused):
             if given := re.search(r"COPYUID \d+ \d+ (\d+)", client.say(f"UID COPY {number + 1} Work")):
                 seen.setdefault(int(given[1]), set()).add(f"m{number}")

@@ -7,14 +7,15 @@
 //! that is near its quota gives out neither the permit to log nor write leases, and every write then
 //! waits for the primary's answer.
 //!
-//! Dovecot must write to its own files in order to delete mail, and does so under a lock file. So the
-//! holder of one may write into a [`Reserve`] beyond the quota.
+//! Dovecot must write to its own files in order to delete mail, and does so under a lock file. So in a volume
+//! where lock files are used, the last bytes of the quota are a reserve for their holders.
 
 use std::time::Duration;
 
 use emberfs_fs::Miss;
 use emberfs_types::{
-    Change, Edit, Errno, InodeId, Instant, Journal, MetaKey, Op, SharedArea, Usage, VolumeSpace,
+    Change, Edit, Errno, InodeId, Instant, Journal, MetaKey, Op, SharedArea, Usage, Version,
+    VolumeSpace,
 };
 
 use super::execute::Outcome;
@@ -32,46 +33,44 @@ const CLOSE_WAIT: Duration = Duration::from_secs(1);
 /// For this long after a refusal, a change waits only if the removed files that nobody has open make room for it.
 const REFUSAL_LASTS: Duration = Duration::from_secs(2);
 
-/// The reserve is a hundredth of the quota, and at least this many bytes.
-const RESERVE_MIN: u64 = 1 << 20;
-
-/// The room beyond a quota of bytes. It begins at the quota, or at the least usage since the quota was set or this
-/// primary began, if that is more. So a volume that is far over its quota has it too.
-#[derive(Default)]
-pub(super) struct Reserve {
-    limit: Option<u64>,
-    start: u64,
-}
-
-impl Reserve {
-    fn follow(&mut self, VolumeSpace { used, quota }: VolumeSpace) {
-        let start = used.bytes.max(quota.bytes.unwrap_or_default());
-        self.start = if self.limit == quota.bytes { self.start.min(start) } else { start };
-        self.limit = quota.bytes;
-    }
-
-    fn allows(&self, bytes: u64) -> bool {
-        let size = |limit| RESERVE_MIN.max(limit / 100);
-        self.limit.is_some_and(|limit| bytes <= self.start.saturating_add(size(limit)))
-    }
+/// How much of a limit of bytes is reserved: a hundredth, or 1 MiB, but never over an eighth.
+fn reserve(limit: u64) -> u64 {
+    (limit / 100).max(1 << 20).min(limit / 8)
 }
 
 impl Primary {
-    /// Whether a change may raise the usage to `after`, whatever the quota is. This must see every change.
-    pub(super) fn may_pass_quota(&mut self, Job { request, .. }: &Job, after: Usage) -> bool {
-        self.reserve.follow(self.space());
-        request.returned
-            || (request.is_by_holder
-                && matches!(request.op, Op::Write(_))
-                && self.reserve.allows(after.bytes))
-    }
-
     pub fn space(&self) -> VolumeSpace {
         self.fs.space()
     }
 
+    /// The space as it is for all but the writes of a lock file's holder.
+    fn unreserved_space(&self) -> VolumeSpace {
+        let mut space = self.space();
+        if self.keeps_reserve && !self.fs.standby().is_on {
+            space.quota.bytes = space.quota.bytes.map(|limit| limit - reserve(limit));
+        }
+        space
+    }
+
+    fn space_for(&self, Job { request, .. }: &Job) -> VolumeSpace {
+        let is_holders_write = request.is_by_holder && matches!(request.op, Op::Write(_));
+        if is_holders_write { self.space() } else { self.unreserved_space() }
+    }
+
+    /// Begins to keep the reserve if a call shows that lock files are used. Before version 6 no write could use it.
+    pub(super) fn note_lock_file_use(&mut self, Job { request, .. }: &Job, version: Version) {
+        self.keeps_reserve |= request.is_by_holder
+            && !matches!(request.op, Op::Lock { .. })
+            && version >= Version::V6;
+    }
+
+    /// Whether a change would take room that is reserved for others.
+    pub(super) fn takes_reserve(&self, job: &Job, after: Usage) -> bool {
+        self.space().allows(after) && !self.space_for(job).allows(after)
+    }
+
     pub(super) fn is_near_quota(&self) -> bool {
-        self.space().bytes_left().is_some_and(|left| left < MARGIN)
+        self.unreserved_space().bytes_left().is_some_and(|left| left < MARGIN)
     }
 
     /// Refuses a change that exceeds the quota. Returns `None` if the change should be parked,
@@ -88,7 +87,7 @@ impl Primary {
         if has_orphans && self.reaper.has_started(now) {
             let has_time = now - arrived < CLOSE_WAIT;
             if self.reaper.awaits_sweep(arrived, now)
-                || (has_time && self.may_fit_soon(after, area))
+                || (has_time && self.may_fit_soon(job, after, area))
             {
                 self.reaper.hurry(now);
                 return None;
@@ -121,10 +120,10 @@ impl Primary {
     }
 
     /// Whether the quota may allow this usage once the orphans that nobody has open are reclaimed.
-    fn may_fit_soon(&self, mut after: Usage, area: &impl SharedArea) -> bool {
+    fn may_fit_soon(&self, job: &Job, mut after: Usage, area: &impl SharedArea) -> bool {
         /// With more than these, it is assumed to.
         const COUNTED_MAX: usize = 512;
-        let mut space = self.space();
+        let mut space = self.space_for(job);
         self.reaper.closed().enumerate().any(|(counted, inode)| {
             let Ok(freed) = self.fs.orphan_usage(area, inode) else { return true };
             (space.used, after) = (space.used.minus(freed), after.minus(freed));

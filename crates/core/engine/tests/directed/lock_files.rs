@@ -37,7 +37,7 @@ fn make(rig: &mut Rig, node: NodeId, text: &str, process: u64) -> Open {
 
 /// `MB1`.
 #[test]
-fn only_the_holder_of_a_lock_file_may_write_past_the_quota_and_only_into_the_reserve() {
+fn only_the_holder_of_a_lock_file_may_use_the_reserve_and_nobody_passes_the_quota() {
     for version in [Version::V5, Version::V6] {
         let mut rig = Rig::new();
         rig.set_version(version);
@@ -46,16 +46,16 @@ fn only_the_holder_of_a_lock_file_may_write_past_the_quota_and_only_into_the_res
             let (offset, data) = (Some(number << 16), vec![1; 1 << 16].into());
             Op::Write(emberfs_types::Write { offset, data, sync: false, drop_setid: false })
         };
-        (0..40).for_each(|it| _ = rig.call(other, block(it)).unwrap());
         let root = Open { file: FileId::ROOT, handle: Handle(1 << 40), ..holder };
-        let quota = emberfs_types::AdminOp::SetQuota { bytes: Some(4), files: None };
+        let quota = emberfs_types::AdminOp::SetQuota { bytes: Some(32 << 16), files: None };
         rig.call(root, Op::Admin(quota)).unwrap();
         rig.run(LONG);
-        assert_eq!(rig.call(holder, block(0)), Err(Errno::EDQUOT));
         rig.call(root, create(LOCK)).unwrap();
-        assert_eq!(rig.call(other, block(40)), Err(Errno::EDQUOT));
-        let written = (0..40).take_while(|&it| rig.call(holder, block(it)).is_ok()).count();
-        assert_eq!(written, if version == Version::V6 { 16 } else { 0 });
+        let written = [other, holder]
+            .map(|open| (0..40).take_while(|&it| rig.call(open, block(it)).is_ok()).count());
+        assert_eq!(written, if version == Version::V6 { [28, 4] } else { [32, 0] });
+        assert_eq!(rig.call(holder, block(40)), Err(Errno::EDQUOT));
+        rig.call(other, block(0)).expect("overwriting always works");
     }
 }
 
