@@ -45,7 +45,7 @@ The inspector repeats a look until it knows. A mark that fails makes every proce
 
 ## What is left
 
-Later fixes have narrowed [TL3v](bugs/tl3v-refused-closes.md), and [FB1 and FB2](bugs/fb1-fb2-orphans.md). This page has them as they were.
+Later fixes have narrowed [TL3v](bugs/tl3v-refused-closes.md), and [FB2](bugs/fb1-fb2-orphans.md). This page has them as they were.
 
 A sharer that never made a call has no mark. If both its close and its child's reach no daemon, nothing ties the child to the lock, unless the sharer opened the file or the child is seen to be an orphan ([TL3v](../docs/known-issues.md)).
 One fix is left to try: after a mount's end, or a gap in which closes were failed, take every process that was born under a shared lock for a stray. It is not built.

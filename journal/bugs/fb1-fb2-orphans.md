@@ -6,13 +6,13 @@ Both were found by an independent check of [the rule on strays](../strays.md).
 
 Dovecot was left behind by a script while a stranger held a lock. Once that was lost, every new worker was killed, because any orphan counted as a member.
 
-An orphan's marks can show that it is none. Without a mark or a flag it descends from no head. With one mark, and no earlier one, it descends from that head alone.
-That holds for a lock whose heads this daemon has all given both a mark and a flag, and whose closes it has all seen. A sharer that has no mark yet has handed the open file down, and its child is found by that.
-Every other lock keeps the old rule. That includes each lock of an earlier daemon, whose mount may have ended, so [TL3v](tl3v-refused-closes.md) is no wider.
+It is open. We tried to clear an orphan by its marks: without a mark or a flag it descends from no head, and with one mark, and no earlier one, from that head alone.
+That spared the server in cases FB1a and FB1b.
 
-The price is an orphan whose limits and `coredump_filter` have both been reset. Its session used to give it away, unless it had called `setsid`.
+An independent check undid it. A true member that resets its limits and `coredump_filter` then looks the same, and overwrote the next holder's data, where its session used to give it away (case FB1r).
+Trusting only a single mark would not help: such an orphan gets one as soon as it takes a lock of its own.
 
-Cases FB1a and FB1b show it, and `an_orphan_whose_marks_show_that_it_descends_from_no_head_of_a_lock_is_no_member`. To clear a server after a restart too, a lock's entry would have to say that its heads were marked. That is left to try.
+Comparing the orphan's session with those of the heads is left to try. It would not spare a server that was started from the holder's own session.
 
 ## FB2
 

@@ -7,6 +7,7 @@
 `forged`: a stranger takes the worker's id for its own mark, and makes a call from 63 processes further down.
 `restricted`: the node lacks CAP_DAC_OVERRIDE and CAP_SYS_RESOURCE. The holder is a user's shell, and the worker an orphan under `setsid`.
 `restricted-session`: the same without `setsid`. The orphan is in the session of the process that adopts it.
+`reset`: the worker is an orphan in its holder's session, and resets its limits and its `coredump_filter`.
 
 Right: the worker's write fails, and the next holder's data stays. The control has a cut, and leaves out what the variant adds.
 """
@@ -14,6 +15,7 @@ Right: the worker's write fails, and the next holder's data stays. The control h
 import ctypes
 import os
 import resource
+import shlex
 import signal
 import subprocess
 import sys
@@ -34,6 +36,7 @@ HOLDER = """if True:
     subprocess.call(["sh", "-c", 'sh -c "$0" & [ $1 = 1 ] || wait', work, str(os.getppid())])
     time.sleep(999)"""
 SHELL = 'exec 9>"$1/lock"; flock 9; sleep 0.1; (sh -c "$2" &) 9>&-; read _'
+RESET = "prlimit --pid $$ --locks=unlimited --rss=unlimited; echo 0x33 >/proc/$$/coredump_filter; "
 STRANGER = """if True:
     import os, resource, sys, time
     RLIMIT_LOCKS, (mount, pid) = 10, sys.argv[1:]
@@ -66,6 +69,8 @@ def case():
 
     call = f"until [ -e call ]; do sleep 0.05; done; test -e {near}/data; touch called; " * (variant == "shortage")
     work = f"echo $$ >id; mv id pid; {call}until [ -e go ]; do sleep 0.1; done; echo stale >{near}/data; touch done"
+    if variant == "reset":
+        work = f"({shlex.join(['sh', '-c', RESET * bool(trigger) + work])} &)"
     command = [sys.executable, "-c", HOLDER, near, work, "yes" * (trigger == "reaper")]
     if variant == "stop":
         command = ["bash", "-c", SHELL, "holder", near, work]
@@ -75,7 +80,7 @@ def case():
         shell = SHELL.replace("(sh", "(setsid sh") if variant == "restricted" else SHELL
         command = [*user, "bash", "-c", shell, "holder", near, work]
     command = ["unshare", "-pf", "--mount-proc"] * (variant == "reaper") + command
-    holder = subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    holder = subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL, start_new_session=variant == "reset")
     rig.until("the worker", Path("pid").exists)
     rig.need(not take_lock(), "the lock excludes nobody")
 
@@ -112,4 +117,4 @@ def case():
     return found == b"next\n", f"the next holder's file has {found}"
 
 
-rig.main(case, "flock unshare setpriv setsid")
+rig.main(case, "flock unshare setpriv setsid prlimit")

@@ -4,7 +4,7 @@
 //! its later descendants inherit. The *mark* is its own id. It tells a process's children from the orphans that it has
 //! adopted, but `su` resets it, and a node may lack the right to set it. The *flag* names nobody, and has neither weakness.
 //!
-//! Marks speak only of their own bearer's line. So forging them takes nobody else out of a family.
+//! Marks only ever raise a suspicion, and against their own bearer. So forging them takes nobody else out of a family.
 
 use crate::ProcessId;
 
@@ -27,18 +27,6 @@ pub enum Descent {
     Unclear,
 }
 
-/// Which marked heads are among a process's true ancestors, or are that process.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Pedigree {
-    /// There may be several, or one whose mark is missing.
-    #[default]
-    Unknown,
-    /// It has neither a mark nor a flag.
-    NoHead,
-    /// This one, which had inherited neither.
-    OneHead(ProcessId),
-}
-
 /// Where a process comes from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Parentage {
@@ -48,8 +36,6 @@ pub struct Parentage {
     pub descent: Descent,
     /// For an orphan, the head whose mark it bears. That clears it of nothing, and can be forged.
     pub marked_by: Option<ProcessId>,
-    /// For an orphan, what its marks say of the ancestors that it has lost.
-    pub pedigree: Pedigree,
 }
 
 /// What a process's flag says of it, or of an ancestor.
@@ -128,15 +114,6 @@ impl Marks {
         }
     }
 
-    /// What these show of their bearer's line.
-    pub const fn pedigree(self) -> Pedigree {
-        match (self.mark, self.earlier, self.flag) {
-            (None, None, Flag::Clear) => Pedigree::NoHead,
-            (Some(mark), None, Flag::Marked) => Pedigree::OneHead(mark.head),
-            _ => Pedigree::Unknown,
-        }
-    }
-
     /// What to give a `head` that has these.
     #[must_use]
     pub fn of_head(self, head: ProcessId, occasion: Occasion) -> Self {
@@ -165,8 +142,6 @@ impl Relative {
             _ => Descent::Direct,
         };
         let marked_by = inherited.filter(|_| descent == Descent::Orphan).map(|it| it.head);
-        let pedigree =
-            if descent == Descent::Orphan { self.marks.pedigree() } else { Pedigree::Unknown };
-        Parentage { parent: parent.process, descent, marked_by, pedigree }
+        Parentage { parent: parent.process, descent, marked_by }
     }
 }

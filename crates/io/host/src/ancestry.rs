@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use std::{fs, io};
 
 use emberfs_types::descent::{
-    Descent, Flag, Mark, Marks, Observed, Occasion, Parentage, Pedigree, Relative, Unknown,
+    Descent, Flag, Mark, Marks, Observed, Occasion, Parentage, Relative, Unknown,
 };
 use emberfs_types::{Instant, ProcessId};
 use rustix::process::{PidfdFlags, Resource, pidfd_open};
@@ -68,13 +68,6 @@ pub fn parentage(process: ProcessId) -> Observed<Parentage> {
         // Without a head's marks, a process that has begun a session shows nothing of where it was born.
         if parentage.descent == Descent::Direct && own.session == process.pid && !*CAN_MARK_ALL {
             parentage.descent = Descent::Unclear;
-        }
-        // The limits of another user's process have not been read unless it has a flag.
-        if parentage.pedigree == Pedigree::NoHead
-            && marks(process.pid, Flag::Marked)?
-                != (Marks { flag: Flag::Marked, ..Marks::default() })
-        {
-            parentage.pedigree = Pedigree::Unknown;
         }
         confirm(process).map(|()| parentage)
     };

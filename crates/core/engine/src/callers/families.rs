@@ -13,7 +13,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use emberfs_types::descent::{Occasion, Pedigree};
+use emberfs_types::descent::Occasion;
 use emberfs_types::{FileId, Handle, Instant, ProcessId, VolumeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -73,9 +73,6 @@ pub(super) struct Family {
     pub spared: Instant,
     /// An earlier daemon has had the lock, so a head may have closed its file unseen.
     pub is_recalled: bool,
-    /// This daemon has seen the lock taken, and has given each head both a mark and a flag. No head has been dropped
-    /// before a search had fenced its members.
-    pub is_marked: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,17 +171,6 @@ impl Family {
             || self.head(process).is_some_and(|it| it.until == Instant::NEVER || arrived < it.left)
     }
 
-    /// Whether an orphan's marks show that no head is among the ancestors that it has lost. A sharer that has no mark yet
-    /// has handed the open file down, and is found by that.
-    pub fn excludes(&self, pedigree: Pedigree) -> bool {
-        self.is_marked
-            && match pedigree {
-                Pedigree::Unknown => false,
-                Pedigree::NoHead => true,
-                Pedigree::OneHead(process) => self.head(process).is_none(),
-            }
-    }
-
     /// Whether it can gain no more members.
     pub fn is_over(&self) -> bool {
         self.shared.is_none() && self.heads.iter().all(|it| it.until < Instant::NEVER)
@@ -239,7 +225,6 @@ impl Families {
     fn set_untraced(&mut self, id: Serial, until: Instant) {
         let family = self.get_mut(id);
         (family.untraced_until, family.needs_search) = (until.max(family.untraced_until), true);
-        family.is_marked = false;
         self.untraced.insert(id);
     }
 
@@ -283,7 +268,6 @@ impl Table {
             untraced_until: Instant::default(),
             spared: Instant::default(),
             is_recalled: false,
-            is_marked: true,
         };
         self.bound_caches_by(family.file.volume);
         self.families.by_id.insert(id, family);
@@ -321,7 +305,6 @@ impl Table {
         if self.processes.mark(head, occasion, host).is_err() {
             self.families.set_untraced(id, Instant::NEVER);
         }
-        self.families.get_mut(id).is_marked &= self.processes.is_marked(head);
     }
 
     fn note_leaving(&mut self, id: Serial, process: ProcessId, has_unlocked: bool, now: Instant) {
@@ -423,7 +406,7 @@ impl Table {
             if family.lost.is_none() && exited().count() >= EXITED_HEADS_MAX {
                 let least_missed = exited().min_by_key(worth).expect("there are many");
                 self.processes.get_mut(least_missed).expect("it is a head").is_dropped_head = true;
-                (family.open_until, family.is_marked) = (now + BIRTH_TICK, false);
+                family.open_until = now + BIRTH_TICK;
                 self.remove_head(id, least_missed);
             }
         }
@@ -505,11 +488,6 @@ impl Callers {
         let family = table.families.by_id.get_mut(&id).filter(|it| it.lost.is_none());
         let head = family.and_then(|it| it.head_mut(process));
         head.is_some_and(|it| it.left_in_doubt.take_if(|it| *it == left).is_some())
-    }
-
-    /// Notes that an earlier daemon has had a lock. It may have missed closes, or been of a release that gives no flags.
-    pub fn note_inherited(&self, id: Serial) {
-        self.write().families.get_mut(id).is_marked = false;
     }
 
     /// Notes that a head had closed a lock's open file under an earlier daemon.

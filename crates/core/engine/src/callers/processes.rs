@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use emberfs_types::descent::{Descent, Flag, Observed, Occasion, Parentage, Pedigree, Unknown};
+use emberfs_types::descent::{Descent, Flag, Observed, Occasion, Parentage, Unknown};
 use emberfs_types::{Instant, ProcessId, VolumeId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -25,8 +25,6 @@ pub(super) struct Process {
     pub descent: Option<Descent>,
     /// The same.
     marked_by: Option<ProcessId>,
-    /// The same.
-    pub pedigree: Pedigree,
     /// It was a head of a family that has had no room for it since.
     pub is_dropped_head: bool,
     /// Those whose descriptors it has written through.
@@ -76,11 +74,6 @@ impl Processes {
         self.records.keys().copied()
     }
 
-    /// Whether this daemon has given a process both a mark and a flag.
-    pub fn is_marked(&self, process: ProcessId) -> bool {
-        self.get(process).is_some_and(|it| it.flag == Flag::Marked)
-    }
-
     /// A process and its ancestors, nearest first.
     pub fn lineage(&self, process: ProcessId) -> impl Iterator<Item = (ProcessId, &Process)> {
         let entry = |it| Some((it, self.get(it)?));
@@ -114,7 +107,6 @@ impl Processes {
             let record = self.get_mut(child).expect("it was just found");
             record.parent = seen.map(|it| it.parent);
             record.marked_by = seen.and_then(|it| it.marked_by);
-            record.pedigree = seen.map(|it| it.pedigree).unwrap_or_default();
             record.descent = Some(seen.map_or(Descent::Orphan, |it| it.descent));
             let Some(parent) = record.parent.filter(|it| it.pid != 0) else { break };
             self.vouch(child);

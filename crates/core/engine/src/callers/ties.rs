@@ -4,7 +4,6 @@
 //! whose [marks](emberfs_types::descent) cannot show that it is none, or the last in a line that is too long to follow.
 //! It may descend from any head. So its line is in the family of **every lock that was held when it was born**.
 //! A stray that is older than a lock has nothing to do with it, which spares a server and all its workers.
-//! Nor has an orphan whose marks [exclude](Family::excludes) all the lock's heads.
 
 use std::ops::Bound;
 
@@ -235,9 +234,6 @@ impl Table {
     fn tie_of_stray(&self, family: &Family, caller: Entry<'_>, stray: Entry<'_>) -> Option<Tie> {
         // These are older than the lock, even if they date from the same tick.
         if family.taker == Some(stray.0) || family.head(stray.0).is_some_and(|it| it.is_opener) {
-            return None;
-        }
-        if family.excludes(stray.1.pedigree) && family.head(stray.0).is_none() {
             return None;
         }
         let born = match (stray.1.looks.born, caller.1.looks.born) {

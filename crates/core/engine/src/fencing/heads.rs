@@ -38,11 +38,6 @@ impl StoredHeads {
         self.last_taken = now.max(Instant(self.last_taken.0 + 1));
         self.last_taken
     }
-
-    /// Whether a lock has just been dated, and so is no earlier daemon's.
-    pub fn has_dated(&self, taken: Instant) -> bool {
-        taken == self.last_taken && taken > Instant::default()
-    }
 }
 
 impl<L: RecoveryTable> Writers<L> {

@@ -171,9 +171,6 @@ impl<L: RecoveryTable> Writers<L> {
         if earlier.is_none() {
             self.recall_heads(locker);
         }
-        if earlier.is_none() && !self.heads.has_dated(locker.taken.at) {
-            self.callers.note_inherited(family);
-        }
         self.store_if_untraced(file.volume, locker);
         locker.process.inspect(|&it| self.store_if_unmarked(file.volume, it));
         locker

@@ -3,7 +3,6 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use emberfs_engine::HostEvent;
-use emberfs_types::descent::Pedigree;
 use emberfs_types::{Errno, Instant, LockMode, LockOwner, Op, Version};
 
 use crate::exits::run_both;
@@ -269,35 +268,13 @@ fn known_bug_the_child_of_a_sharer_that_no_daemon_has_seen_is_not_fenced() {
 
 /// `FB1`.
 #[test]
-fn an_orphan_whose_marks_show_that_it_descends_from_no_head_of_a_lock_is_no_member() {
-    for searches in [false, true] {
-        let rig = &mut Rig::new();
-        let (holder, shell) = (rig.create(D), rig.create(D));
-        take(rig, holder, Kind::Flock);
-        let only = |it: Open| Pedigree::OneHead(process(it.pid));
-        let servers = [Pedigree::NoHead, only(shell), only(holder), Pedigree::Unknown].map(|it| {
-            let server = orphan_of(rig, shell);
-            rig.kernel.pedigrees.lock().unwrap().insert(server.pid, it);
-            server
-        });
-        rig.searches = searches;
-        lose_locks(rig, Fault::Cut);
-        rig.run(10 * SECOND);
-        let workers = servers.map(|it| rig.fork(it));
-        assert_eq!(workers.map(|it| is_fenced(rig, it)), [false, false, true, true]);
-    }
-}
-
-/// `FB1`, for a lock of an earlier daemon.
-#[test]
 #[should_panic(expected = "a new worker is fenced")]
 fn known_bug_an_orphaned_server_stops_for_as_long_as_a_stranger_keeps_a_lost_lock() {
     let rig = &mut Rig::new();
     let (holder, shell) = (rig.create(D), rig.create(D));
     take(rig, holder, Kind::Flock);
     let server = orphan_of(rig, shell);
-    rig.kernel.pedigrees.lock().unwrap().insert(server.pid, Pedigree::NoHead);
-    lose_locks(rig, Fault::Crash);
+    lose_locks(rig, Fault::Cut);
     rig.run(10 * SECOND);
     let worker = rig.fork(server);
     assert!(!is_fenced(rig, worker), "a new worker is fenced");
