@@ -22,6 +22,11 @@ We tried making all of those members, by reporting an unknown closer for each lo
 A search for sharers as the node stops would cover an orderly stop, and is left to try.
 The supervisor also marks no closer, so a further child that is orphaned before the daemon returns can be missed.
 
+## Attack
+
+An independent check made the outage a slow reload. The next daemon took the closes while it still had the locks that had been handed on, so it ignored them, and the worker overwrote the next holder's data.
+It now gives those locks up first. Case TL3x shows that.
+
 ## Test
 
 Case TL3w, and `the_child_of_a_sharer_whose_close_the_supervisor_has_failed_is_fenced`.

@@ -134,10 +134,11 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<(Core, Instant)
     };
     let (mut parts, kept_until, link) =
         restart::refusing_late_calls(config, device.as_fd(), since, prepare)?;
-    restart::report_refused_closes(&config.runtime_dir(), &mut parts.engines);
     if now() >= kept_until {
         parts.engines.iter_mut().for_each(Engine::end_kept_sessions);
     }
+    // This concerns only lost locks, which those sessions' now are.
+    restart::report_refused_closes(&config.runtime_dir(), &mut parts.engines);
     let mut session =
         Session::resume(device, Features::inherited())?.with_fail_stop(config.fail_stop());
     // Once it is attached, the invalidator makes a request of its own, which would count as a call.

@@ -1,9 +1,12 @@
 #!/usr/bin/env python3
 """TL3v. An older process is sent a `flock`, and starts a worker. Both close the file while their node's daemon is down.
+With `reload` that daemon has not crashed, but has handed on its locks to one that comes too late.
 
 Right: the worker's write fails once the daemon is back, and a stranger's works. In the control the daemon stays up, and its node is cut off.
 """
 
+import os
+import signal
 import time
 from pathlib import Path
 
@@ -28,7 +31,11 @@ def case() -> tuple[bool, str]:
     receiver.must(f"os.posix_spawnp('bash', ['bash', '-c', {work!r}], os.environ)")
     stranger = rig.Process()
 
-    cluster.fault("cut 1" if rig.CONTROL else "kill 1")
+    if rig.VARIANT == "reload" and not rig.CONTROL:
+        os.kill(cluster.pids(1)["daemon"], signal.SIGTERM)
+        rig.until("the daemon to end", lambda: "daemon" not in cluster.pids(1))
+    else:
+        cluster.fault("cut 1" if rig.CONTROL else "kill 1")
     Path("close").touch(), receiver.ask(f"os.close({received})")
     rig.until("the worker's close", Path("closed").exists)
     take = f"fcntl.flock(os.open('{far}/lock', os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)"
