@@ -27,3 +27,8 @@ Case DA2, and `a_primary_without_the_map_believes_a_peers_tenure_only_if_that_is
 ## Cost
 
 Two small messages for each heartbeat or session that an unknown server sends.
+
+## Attack
+
+An independent check killed the cut-off daemon after it had learned a tenure and committed with that server alone. The volume went on, and lost nothing.
+Such a tenure is not stored, so that daemon names the displaced server again until it has asked. Its own claims still need the map. A claim that a thin copy makes for it is guarded only by what the thin copy knows, which we read and did not try.

@@ -29,3 +29,7 @@ Case HA3.
 ## Cost
 
 A query reads one row for each copy, and takes up to 100 ms longer beside a disk that hangs. A mark whose hold has ended while the volume was down refuses the removal until the volume has a primary, or its nodes are forgotten.
+
+## Attack
+
+An independent check read the change and repeated the case, whose new wait leaves it as strict. It found only the gaps that are named above.

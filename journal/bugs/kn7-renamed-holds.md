@@ -31,3 +31,5 @@ What is renamed out of the held path stays open. A link and a removal, as Doveco
 | Fail such a rename with `EXDEV`, so that `mv` copies | A hold on one folder would break Dovecot's renames, and any hold those of `restore --exact`. |
 | Log the rename as a removal | `undelete` could bring a message back under each name that it has had. |
 | Tell the volume which directories are held, and have it note each file that leaves one | That should work. It needs new calls and stored entries, and a walk to the top in each rename of a held volume. |
+
+An independent check renamed such a home and then its new parent, and added the hold again for a new directory at the old path. `erase` refused the home, its parent and its contents until the hold was removed.
