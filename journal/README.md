@@ -688,6 +688,18 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [CR10. `node drain` succeeded while a thin copy was being filled in](bugs/cr10-drain-ends-during-a-fill-in.md)
 - [CR1, CR9. A thin copy confirmed nothing while it was filled in, which could last for ever](bugs/cr1-second-death-during-a-fill-in.md)
 - [KN1. One site confirmed mail alone while another could have had it](bugs/kn1-one-site-confirms-alone.md)
+- [CR2. After the loss of a large rack, no seat was lent](bugs/cr2-lost-rack-gets-no-thin-copy.md)
+- [CR6. An owner that could not take its seat was never rebuilt](bugs/cr6-bare-owner-is-never-rebuilt.md)
+- [FL5. `volume create` on many servers at once spread the copies unevenly](bugs/fl5-concurrent-creations-are-uneven.md)
+- [KN17. A full copy that was being made kept a seat from being lent](bugs/kn17-rebuild-blocks-a-loan.md)
+- [OT3. Two commands on one node undid each other](bugs/ot3-commands-undo-each-other.md)
+- [OT4, OT8. Commands took a client for a server](bugs/ot4-client-outvotes-servers.md)
+- [OT5, KN2, OT2. Each command had its own idea of a safe volume](bugs/ot5-forget-ignores-lent-seats.md)
+- [OT7, OT11, OT15. Moves never ended, went to full disks, or did not stick](bugs/ot7-moves-never-end.md)
+- [OT10. A node that was cut off said that it was ready](bugs/ot10-cut-off-node-is-ready.md)
+- [OT12. A move put two full copies in one site](bugs/ot12-move-gives-a-site-two-copies.md)
+- [TH1. One slow disk delayed a volume that another server led](bugs/th1-thin-copy-beside-its-primary.md)
+- [A full disk made the writeback's backlog negative](bugs/writeback-goes-back-on-a-full-disk.md)
 - [TA1. A claim that a cut had wasted was never repeated](bugs/ta1-wasted-claim.md)
 - [MA3. The manual's way to hand Postfix's mail to Dovecot bounced all of it](bugs/ma3-postfix-by-lmtp.md)
 - [EX1. Dovecot dropped a waiting `EXPUNGE` or `STORE`](bugs/ex1-expunge-is-dropped.md)

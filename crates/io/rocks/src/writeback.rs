@@ -118,7 +118,9 @@ impl Writeback {
         let mut state = lock(&self.state);
         state.created |= bytes.start == 0;
         let new = || Dirty { file: Arc::clone(file), unsent: bytes.clone() };
-        state.dirty.entry(segment).or_insert_with(new).unsent.end = bytes.end;
+        let unsent = &mut state.dirty.entry(segment).or_insert_with(new).unsent;
+        // A batch that has failed is written over, so this may lie before what has been sent.
+        *unsent = unsent.start.min(bytes.start)..bytes.end;
         if bytes.start / STEP < bytes.end / STEP {
             self.changed.notify_one();
         }
@@ -272,4 +274,15 @@ fn a_checkpoint_pauses_only_within_a_short_backlog() {
     assert_eq!([next(PAUSES_MAX), next(Duration::ZERO)], [Some(0..STEP), None]);
     writeback.wrote(0, &file, 10 * STEP..100 * STEP);
     assert_eq!(next(PAUSES_MAX), None);
+}
+
+#[test]
+fn a_batch_that_is_written_again_after_a_full_disk_is_sent_again() {
+    let file = Arc::new(tempfile::tempfile().unwrap());
+    let writeback = Writeback::new(file.try_clone().unwrap());
+    let next = || lock(&writeback.state).take_step_within(PAUSES_MAX).map(|(step, _)| step);
+    writeback.wrote(0, &file, 0..2 * STEP);
+    assert_eq!([next(), next()], [Some(0..STEP), Some(STEP..2 * STEP)]);
+    writeback.wrote(0, &file, 0..STEP);
+    assert_eq!([next(), next()], [Some(0..STEP), None]);
 }
