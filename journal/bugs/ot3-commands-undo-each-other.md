@@ -23,4 +23,6 @@ The loser must be run again. A check that spans two nodes, such as that three st
 
 ## Test
 
-Cases OT3a and OT3b, and `check_a_members_swap_has_one_winner` on both kinds of map.
+Cases OT3a, OT3b and OT3c, and `check_a_members_swap_has_one_winner` on both kinds of map.
+
+An independent check found that OT3b now refuses `forget`, which has become the slower command, and so no longer tests the write of `give-up`. OT3c restores that order. It fails on the old programs, and its control passes.

@@ -39,7 +39,7 @@ pub struct Create {
     /// The primary of the new volumes [default: the node of the mount]
     #[arg(long, value_name = "NODE", value_parser = node_id)]
     primary: Option<NodeId>,
-    /// The two replicas [default: peers of the primary, in other sites or racks]
+    /// The two replicas. One that shares a rack or site with another copy is later moved, if a better node is up [default: peers of the primary, in other sites or racks]
     #[arg(long, value_name = "NODES", value_delimiter = ',', value_parser = node_id)]
     replicas: Vec<NodeId>,
     /// Give each volume to the node that is the primary of the fewest
