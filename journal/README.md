@@ -698,6 +698,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [OT7, OT11, OT15. Moves never ended, went to full disks, or did not stick](bugs/ot7-moves-never-end.md)
 - [OT10. A node that was cut off said that it was ready](bugs/ot10-cut-off-node-is-ready.md)
 - [OT12. A move put two full copies in one site](bugs/ot12-move-gives-a-site-two-copies.md)
+- [OT13. After a restore of etcd, `keys revoke` advised revoking every node](bugs/ot13-revoke-advises-revoking-all.md)
 - [TH1. One slow disk delayed a volume that another server led](bugs/th1-thin-copy-beside-its-primary.md)
 - [A full disk made the writeback's backlog negative](bugs/writeback-goes-back-on-a-full-disk.md)
 - [TA1. A claim that a cut had wasted was never repeated](bugs/ta1-wasted-claim.md)

@@ -27,6 +27,8 @@ use crate::{list, node_id, print, status};
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(200);
 const COPY_AND_RELOAD: &str = "to /etc/emberfs on the server, and run `emberfs keys reload` there";
+const MISSING: &str = "is missing from the map. A node that is up puts its entry back, so run this \
+    command again. Revoke it only if it is gone";
 const UNRECORDED: &str = "uses a certificate that issued.toml lacks, so it cannot be revoked. Restore \
     the latest issued.toml, or see \"Rotating the authority\" in the runbook";
 
@@ -145,9 +147,11 @@ fn revoke(issuer: &mut Issuer, certificates: &[Issued]) -> Result<()> {
     revoke_unconfirmed(issuer, certificates)?;
     let (began, latest) = (Instant::now(), issuer.revocations.number);
     let mut reports = survey(issuer)?;
-    while reports.values().flatten().any(|it| it.revocations < latest)
-        && began.elapsed() < CONFIRM_TIMEOUT
-    {
+    // After a restore of etcd, the nodes can put their entries back only now that they have users again.
+    let is_awaited = |report: &Result<KeyStatus, String>| {
+        report.as_ref().map_or_else(|why| why == MISSING, |it| it.revocations < latest)
+    };
+    while reports.values().any(is_awaited) && began.elapsed() < CONFIRM_TIMEOUT {
         thread::sleep(POLL);
         reports = survey(issuer)?;
     }
@@ -287,9 +291,8 @@ fn summaries(issuer: &Issuer) -> Result<BTreeMap<NodeId, Result<Summary, String>
         Some(Err(why)) => {
             Err(format!("does not answer ({why}). Start it, or revoke it if it is gone"))
         }
-        None => {
-            Err(format!("is forgotten, or missing from the map. Run `emberfs keys revoke {node}`"))
-        }
+        None if members.iter().all(|it| it.node != node) => Err(MISSING.into()),
+        None => Err(format!("is forgotten. Run `emberfs keys revoke {node}`")),
     };
     let nodes = issuer.valid().map(|it| it.node).chain(survey.answers().map(|(node, _)| node));
     Ok(nodes.map(|node| (node, report(node))).collect())
