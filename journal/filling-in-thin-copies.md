@@ -56,3 +56,10 @@ In case CR9 the third copy was whole 19 to 21 s after the death, of which 8 were
 
 A source reads old bytes in the order of inodes, and a pack has them in the order of directories. So on a real slow disk a fill-in may take a seek for each file, where a rebuild on another node streams whole packs. We have not timed that.
 At 100 seeks a second, a million old messages take three hours. Each patch also waits until T has digested as far as its source, so a node that digests slowly fills in slowly.
+
+## An independent check
+
+In seven runs on real nodes, 62 faults met a fill-in: kills, crashes, reloads, pauses, cuts, full, crawling and hung disks, power cuts, and short returns of the owner. Old mail was renamed, removed, truncated and overwritten meanwhile.
+No call failed. With only T and one other copy left, T led, and every byte was right. One run found [an older bug](bugs/writeback-goes-back-on-a-full-disk.md). Damaged blocks and lost rows were not tried.
+
+Two runs at version 5, beside release 0.6, lost nothing either. In one a second fault failed 28 calls, as it may before `finalize`. Over a link of 8 Mbit/s an import from 0.6 stalled after 4 MB, whichever release took it in. From this release it went on, at about a third of the link's speed or less.

@@ -37,3 +37,9 @@ While one of three racks is down, a rebuild must share another. Only `rebalance`
 | **Separate any two** | Chosen. It waits until three quarters of the better nodes have been up for the grace, and moves one copy at a time on each primary. |
 
 The price is that an operator can no longer keep two copies in one rack. `status` has always called that degraded. Case RK1 has a rack die and return.
+
+## An independent check
+
+On real nodes a loan cancelled a `volume move`, which still arrived, also beside an owner that kept dying. The command's next request can come between the cancellation and the loan, which delayed that by 0.4 s.
+A `rebalance` that raced with the separation ended, with every copy in a rack of its own. A second one would have moved 2 of the 11 volumes.
+After the death of one node in three, `drain` returned only once the new node's copies were full (OT1), at version 6, at version 5, and with release 0.6 on that node.

@@ -29,3 +29,5 @@ Before, each took under 15 ms. A new primary can wait 500 ms once, for a third c
 ## What remains
 
 With the third copy out of reach, one site still confirms alone. The only other choice is to stop, which `thin_after_s` offers. An episode between two scrapes raises no alert.
+
+An independent check put the other site 100 ms away, on real nodes. Across a move, a reload, two crashes and a healed cut, none of 215 appends was confirmed sooner. During the cut `status` gave its warning. It found the new tests stricter than the one that they replace.

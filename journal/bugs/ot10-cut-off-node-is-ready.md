@@ -17,3 +17,5 @@ Each such node, and so each client, sends three probes every 1.5 s. It notices a
 ## Test
 
 Case OT10.
+
+An independent check paused a client again and again, for up to 6 s, and killed one of its servers, also with release 0.6 on those. It never called itself cut off until it was.
