@@ -26,6 +26,7 @@ mod id_maps;
 mod kernel;
 mod lazy;
 mod lock_waits;
+mod long_writes;
 mod numbers;
 mod offsets;
 mod paths;
