@@ -31,7 +31,12 @@ pub struct Postfix {
 }
 
 impl Postfix {
-    pub(crate) fn start(dir: &Path, homes: &Path, preload: Option<&Path>) -> Result<Self> {
+    pub(crate) fn start(
+        dir: &Path,
+        homes: &Path,
+        preload: Option<&Path>,
+        settings: &str,
+    ) -> Result<Self> {
         let unpacked = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.tools/postfix/usr/lib/postfix");
         let programs = fs::canonicalize(unpacked).context("no Postfix: `make tools` fetches it")?;
         let owner = User::from_name(OWNER)?.context("this machine has no user `mail`")?.uid;
@@ -49,7 +54,7 @@ impl Postfix {
         write("master.cf", MASTER.replace("\nsmtp ", &format!("\n{} ", port.address())))?;
         let main = MAIN.replace("/mnt/emberfs/mail", &homes.to_string_lossy());
         let main = main.replace("static:5000", &format!("static:{}", mail_owner().0));
-        write("main.cf", main + &site(dir, &programs))?;
+        write("main.cf", main + &site(dir, &programs) + settings)?;
         let mut command = Command::new(programs.join("sbin/master"));
         command.env("LD_LIBRARY_PATH", &programs).envs(preload.map(|path| ("LD_PRELOAD", path)));
         command.arg("-c").arg(dir);

@@ -92,7 +92,12 @@ impl Site {
 
     /// Starts a Postfix that delivers to Maildirs through a node.
     pub fn postfix(&self, node: u32, way: Way) -> Result<Postfix> {
-        Postfix::start(&self.new_dir(), &self.homes(node), self.preload(way)?.as_deref())
+        self.postfix_with(node, way, "")
+    }
+
+    /// The same, with further lines in its `main.cf`.
+    pub fn postfix_with(&self, node: u32, way: Way, settings: &str) -> Result<Postfix> {
+        Postfix::start(&self.new_dir(), &self.homes(node), self.preload(way)?.as_deref(), settings)
     }
 
     /// Starts an Exim or an OpenSMTPD that delivers to Maildirs through a node's mount.

@@ -59,7 +59,8 @@ fn dovecot_makes_a_new_maildir_without_fuse() {
 #[test]
 fn postfix_delivers_without_fuse() {
     let site = Site::on(cluster().options(["--dirsync"]).start().unwrap()).unwrap();
-    let postfix = site.postfix(1, Way::Library).unwrap();
+    // An agent logs a delivery before it is free. A second one would then be started, and would introduce itself.
+    let postfix = site.postfix_with(1, Way::Library, "default_process_limit = 1\n").unwrap();
     let mut sender = Sender::smtp(postfix.smtp()).unwrap();
     let mut deliver = |round: u64| {
         sender.deliver("ada", Message(round)).unwrap();
