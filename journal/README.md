@@ -955,3 +955,5 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [LM6 and OT6. Many volumes together flooded a link](bugs/lm6-ot6-volumes-flood-a-link.md)
 - [RD2 and RD3. Between distant sites, a stop or a takeover failed calls](bugs/rd2-rd3-distant-sites.md)
 - [NW3. A silent name server made etcd seem down](bugs/nw3-silent-name-server.md)
+- [`emberfs check` reported torn writes that it had torn itself](bugs/checker-tears-a-long-read.md)
+- [`postfix_delivers_without_fuse` failed now and then](bugs/second-postfix-agent.md)

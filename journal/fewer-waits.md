@@ -68,3 +68,8 @@ After them a caller spends 41% in the library's own code, 15% on sleeping for th
 | Several steps of a long read at once | About 2% of the waits, for a new request. |
 
 The last round's fixes do not show in the profile of either load. A new process costs the daemon ten more opens and eleven more `statx` than in 0.6, among about 1,000 system calls, and itself two more `statx`.
+
+## An independent check
+
+It found no stale answer, torn write or hang. Among 520 idle processes, 42 others appended up to 900 KB, renamed and polled on three nodes, through pauses, kills, cuts, moves and reloads. So did they with 0.6's library, and on 0.6's daemon.
+A raw `chroot` or `mount`, or another node's `chmod`, counted within 10 ms. Staging now has the tests in `library/long_writes.rs`. Shares were not tried on a narrow link.

@@ -63,3 +63,8 @@ An idle node's first thread went from 0.16 cores to 0.05, on the busy machine, o
 
 Under a beat every call waits up to 0.5 ms more, also one that needs no commit and one on the bare mount. Only fsyncs through the library count towards a beat, so a node that is only a replica never has one.
 On eight busy cores with nodes 3 ms apart, 1, 8 and 64 appenders made 231, 1,427 and 6,150 appends a second, against 174, 922 and 6,434 before.
+
+## An independent check
+
+It found no hang, stale read or lost write under a beat, through pauses, kills, cuts, moves and reloads, nor with three nodes on one core.
+`emberfs check` commits too seldom to start a beat. So it was run on a build that took a pace at random at each tick, with power losses too, and every promise held.

@@ -354,7 +354,7 @@ impl Client {
         let syncing = [0.0, 0.0, 0.3, 1.0][self.rng.random_range(0..4)];
         let gap = if self.rng.random() { Duration::ZERO } else { self.plan.rest / 4 };
         for &file in files.iter().cycle().take(self.rng.random_range(1..12)) {
-            let cell = self.rng.random_range(0..Plan::BLOCKS);
+            let cell = self.rng.random_range(0..self.plan.blocks());
             let action = match file.place {
                 Place::Log(_) => Action::Append(self.stamp()),
                 // A truncation in doubt excuses every later hole, so half the files have none.

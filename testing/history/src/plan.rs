@@ -28,8 +28,10 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// How many cells of a [`Place::Blocks`] are used.
+    /// The most cells of a [`Place::Blocks`] that are used.
     pub(crate) const BLOCKS: u64 = 4;
+    /// A longer read is made in pieces, and a cell could be overwritten between two of them.
+    const ATOMIC_BYTES: usize = (1 << 20) - (4 << 10);
 
     /// A plan for real mounts, with cells that straddle pages.
     pub const fn new(seed: u64, volumes: u32, seats: u32) -> Self {
@@ -43,6 +45,11 @@ impl Plan {
             cell_bytes: 3000,
             rest: Duration::from_millis(5),
         }
+    }
+
+    /// How many cells of a [`Place::Blocks`] are used. They all lie in a read's first piece.
+    pub(crate) fn blocks(&self) -> u64 {
+        Self::BLOCKS.min((Self::ATOMIC_BYTES / self.cell_bytes) as u64)
     }
 
     /// The files and folders that last for the whole run.
@@ -96,4 +103,10 @@ impl Plan {
     pub const fn length(&self, size: u64) -> Outcome {
         Outcome::Length(size.div_ceil(self.cell_bytes as u64))
     }
+}
+
+#[test]
+fn no_cell_is_overwritten_where_a_long_read_is_cut() {
+    let blocks = |cell_bytes| Plan { cell_bytes, ..Plan::new(0, 1, 1) }.blocks();
+    assert_eq!([3000, 261_120, 261_121, 500_000].map(blocks), [4, 4, 3, 2]);
 }
