@@ -72,4 +72,5 @@ The last round's fixes do not show in the profile of either load. A new process 
 ## An independent check
 
 It found no stale answer, torn write or hang. Among 520 idle processes, 42 others appended up to 900 KB, renamed and polled on three nodes, through pauses, kills, cuts, moves and reloads. So did they with 0.6's library, and on 0.6's daemon.
-A raw `chroot` or `mount`, or another node's `chmod`, counted within 10 ms. Staging now has the tests in `library/long_writes.rs`. Shares were not tried on a narrow link.
+A raw `chroot` or `mount`, or another node's `chmod`, counted within 10 ms. Staging now has the tests in `library/long_writes.rs`.
+At 14 ms, with 200 Mbit/s for all links together, larger shares gained nothing for messages of 600 and 900 KB. Mail beside them had a p99 of 151 and 155 ms, against 142 and 132 at the start of the round.
