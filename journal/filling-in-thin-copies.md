@@ -59,7 +59,7 @@ At 100 seeks a second, a million old messages take three hours. Each patch also 
 
 ## An independent check
 
-In seven runs on real nodes, 62 faults met a fill-in: kills, crashes, reloads, pauses, cuts, full, crawling and hung disks, power cuts, and short returns of the owner. Old mail was renamed, removed, truncated and overwritten meanwhile.
+In eight runs on real nodes, 73 faults met a fill-in: kills, crashes, reloads, pauses, cuts, full, crawling and hung disks, power cuts, and short returns of the owner. Old mail was renamed, removed, truncated and overwritten meanwhile.
 No call failed. With only T and one other copy left, T led, and every byte was right. One run found [an older bug](bugs/writeback-goes-back-on-a-full-disk.md). Damaged blocks and lost rows were not tried.
 
 Two runs at version 5, beside release 0.6, lost nothing either. In one a second fault failed 28 calls, as it may before `finalize`. Over a link of 8 Mbit/s an import from 0.6 stalled after 4 MB, whichever release took it in. From this release it went on, at about a third of the link's speed or less.
