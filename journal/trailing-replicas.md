@@ -102,6 +102,12 @@ The engine's threads were saturated in all three, so their time did not fall. Th
 **The price.** A commit whose replica stalls takes about twice as long, once. A committed record is on only two copies for up to 40 ms longer.
 And if one site is clearly the nearer, it takes over all of a lost server's volumes, until they are levelled.
 
+**An independent check** found no lost fsync and no stale read. Packet counts showed that a replica trailed. It killed, paused and cut off each copy, with both kinds of clock, in sites, with a thin copy and beside 0.6.
+Takeovers ended within 3.1 s of the fault. Beside a thin copy, no fsync was confirmed while the other site was frozen for a quarter of a second. Its disks were tmpfs.
+
+It also narrowed the trailing replica's link to 8 Mbit/s, far below the volumes' writes. Writes on sound servers then got `EIO` after about 4 s, but only while that replica's node read their files.
+The build from before this change did the same. We suspect that recalls of its read leases queue behind the records.
+
 ### One connection for each peer
 
 In [the patch](one-connection.patch), while the node works to [a beat](pace.md), all shards post their records and acknowledgements to the first shard. That writes each peer's once in a turn.

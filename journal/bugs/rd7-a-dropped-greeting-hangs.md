@@ -28,3 +28,5 @@ RD6. At a loss of 25%, 8 deliveries of 3,239 still failed in one run, where 14 t
 ## Test
 
 The case RD7.
+
+An independent check under load saw no connection lost on a starved host, or when a round trip jumped to 240 ms. No call failed at a loss of 5%, or on the other servers in cuts of 0.3 to 1.4 s.
