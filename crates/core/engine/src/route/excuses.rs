@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use emberfs_types::{CALL_DEADLINE, Call, Instant, Op, TIMING};
 
+use super::session::RENEW;
 use super::{Pending, Route};
 use crate::message::RequestId;
 use crate::primary::queues::LONG_WAIT;
@@ -73,8 +74,10 @@ impl Route {
     }
 
     pub(super) fn progress_until(&self, now: Instant) -> Progress {
-        let stuck = Instant(now.0.saturating_sub(TIMING.stuck_after().as_nanos() as u64));
-        Progress { from: stuck.max(self.liveness.silence_ended()), until: now }
+        // The primary's word can come just before the renewal that ends its silence, which was no queue.
+        let span = if self.liveness.is_silent(now) { RENEW } else { TIMING.stuck_after() };
+        let earliest = Instant(now.0.saturating_sub(span.as_nanos() as u64));
+        Progress { from: earliest.max(self.liveness.silence_ended()), until: now }
     }
 
     /// Logged writes go one at a time, so the primary never sees their queue. One has just been made without a hitch.
