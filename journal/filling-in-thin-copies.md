@@ -47,7 +47,7 @@ After the fix we ran 8,500 seeds, on three builds, of which only the last 2,500 
 | 1322, 2354, 5205 | A call got a needless `EIO` about 4 s after the first fault. That is QS1, which is open. |
 | 5254, 10953 | Making the files, or reading them back, went on steadily but took over the simulator's 20 s. The first never reached its faults. |
 
-An earlier sweep met J15b: a far primary handed over by itself, its successor died 1.3 s later, and a call was charged for both. The scenario now counts that handover as it does an ordered one, beside which a fault may fail calls.
+An earlier sweep met J15b: a far primary handed over by itself, its successor died 1.3 s later, and a call was charged for both. The scenario then counted that handover as an ordered one. An independent check took that out, since it let any call fail for as long as the first fault lasted. Seeds 1322 and 5205 still showed QS1.
 It has no owner that returns without its slow disk, no disk that fills up with old bytes, and none of the operator's commands but a handover and a drain. It was not run against the code that had CR2 to CR6.
 
 ## What it costs

@@ -41,3 +41,5 @@ These are from the models, and not from a fleet.
 
 If a successor is really starved within five minutes of taking a shed volume, that volume is slow until they have passed. Its own volumes leave at once.
 The first move is not prevented: a server that is slower than two of its peers still hands over, although its mail processes stay.
+
+An independent check on real nodes: a successor whose flushes then took 450 ms, or hung, passed the sheltered volume on within 3 s, and no call failed.

@@ -24,7 +24,7 @@ A call that has queued for 20 s therefore still has its time for a takeover. A n
 
 ## The checks
 
-The history's checker and the simulator failed any call over 5 s. They now leave out the time in which a disk crawls while another node has a fault too. All other time counts as before.
+The history's checker and the simulator failed any call over 5 s. They now leave out the time in which a disk crawls while another node has a fault too. If that node is stopped or cut off, other changes of the volume must also be succeeding. All other time counts as before.
 
 ## Figures
 
@@ -37,3 +37,14 @@ These are single runs of a quick build, on six busy cores.
 ## Not covered
 
 Reads that queue for the node's own disk keep their deadline. So do the library's upgrade of a descriptor, and a volume that commits nothing for 4 s while its replicas work for others.
+
+## An independent check
+
+Forty large writers on a fourth node queued for 10 s at disks that digest 4 MiB/s. Then both replicas were frozen, all journals hung, digestion stopped, or the writers' node was cut off. Each time every call had ended within 4.4 s.
+It found [QS3](bugs/qs3-a-long-wait-is-taken-for-a-pause.md), and two ways to a needless `EIO`, which are QS2. A queue for room moves once for each digest, and the time since the last one counts:
+
+- When the primary was frozen under that load, 31 and 40 of the large writers failed, in two runs. Those of the second were threads of one process, which was fenced.
+- At 1 MiB/s a digest of 4 MiB outlasts a call. With no other fault, 9 to 150 of 156 writers failed, in three runs. Before the change all did.
+
+The checks had excused any wait beside a crawling disk and a dead node, even one for the dead node. We first demanded that the volume serve others in every case. But where all nodes can be reached,
+a call rightly waits while its node digests, which no history shows. Seven seeds of two sweeps failed that way, so only a wait beside an unreachable node needs that evidence.

@@ -2,13 +2,17 @@
 
 use std::fmt;
 use std::io::{self, BufRead, Write};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Outcome, Step};
+use crate::{Action, Outcome, Step};
 
 /// Nanoseconds on a clock that all recorders share, to within [`History::clock_error`].
 pub type Nanos = u64;
+
+/// A queue that has served nobody for this long does not move.
+const STANDSTILL: Nanos = 2_500_000_000;
 
 /// One process, which makes one call at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,17 +110,31 @@ enum Line<O> {
 
 impl History {
     /// How much of a span counts against a call's deadline. Calls may queue for a crawling disk while another
-    /// node has a fault, so that they cannot do without it (R11).
-    pub fn counted(&self, start: Nanos, end: Nanos) -> Nanos {
-        let mut queued = Vec::new();
+    /// node has a fault, so that they cannot do without it (R11). If that node is out of reach, the call might be waiting
+    /// for it instead. So the queue must then be seen to move: other changes or syncs of the volume must succeed.
+    pub fn counted(&self, volume: u32, span: Range<Nanos>) -> Nanos {
+        let served = self.operations.iter().filter(|Operation { step, outcome, end, .. }| {
+            let is_queued = step.action.is_change() || step.action == Action::Sync;
+            span.contains(end)
+                && step.file.volume == volume
+                && is_queued
+                && *outcome == Outcome::Done
+        });
+        let moving: Vec<_> = served.map(|it| (it.end.saturating_sub(STANDSTILL), it.end)).collect();
+        let (whole, mut queued) = ([(span.start, span.end)], Vec::new());
         for slow in self.faults.iter().filter(|it| it.kind == FaultKind::Crawling) {
-            let others = self.faults.iter().filter(|it| it.node != slow.node);
-            let others = others.filter(|it| !matches!(it.kind, FaultKind::Frozen(_)));
-            queued
-                .extend(others.map(|it| (slow.start.max(it.start), slow.end.min(it.end).min(end))));
+            for other in self.faults.iter().filter(|it| it.node != slow.node) {
+                let excused: &[_] = match other.kind {
+                    FaultKind::Frozen(_) => &[],
+                    FaultKind::Stopped | FaultKind::Cut => &moving,
+                    _ => &whole,
+                };
+                let (from, until) = (slow.start.max(other.start), slow.end.min(other.end));
+                queued.extend(excused.iter().map(|it| (it.0.max(from), it.1.min(until))));
+            }
         }
         queued.sort_unstable();
-        let (mut counted, mut reached) = (end.saturating_sub(start), start);
+        let (mut counted, mut reached) = (span.end.saturating_sub(span.start), span.start);
         for (from, until) in queued.into_iter().filter(|it| it.0 < it.1) {
             counted -= until.saturating_sub(from.max(reached));
             reached = reached.max(until);

@@ -253,18 +253,26 @@ fn a_change_of_names_is_made_once() {
 }
 
 #[test]
-fn only_the_time_in_which_a_crawling_disk_is_needed_does_not_count() {
-    let waited = |second_node, until| {
-        let mut history = history(&[(10, COUNTER, Sync, Done)]);
+fn beside_a_node_that_is_out_of_reach_a_crawling_disk_excuses_only_a_queue_that_moves() {
+    let waited = |second_node, until, volume, answer| {
+        let mut history = history(&[(10, COUNTER, Sync, Done), (20, COUNTER, Sync, answer)]);
         history.operations[0].end += 7_000_000_000;
+        history.operations[1].end += 2_500_000_000;
+        history.operations[1].step.file.volume = volume;
         let slow = Fault { node: 2, kind: FaultKind::Crawling, start: 0, end: 9_000_000_000 };
         let cut = Fault { node: second_node, kind: FaultKind::Cut, start: 0, end: until };
         history.faults.extend([slow, cut, cut]);
         history
     };
-    assert_verdict(&waited(3, 2_500_000_000), &[]);
-    assert_verdict(&waited(3, 1_500_000_000), &[Undivided, Deadline]);
-    assert_verdict(&waited(2, 9_000_000_000), &[Undivided, Deadline]);
+    assert_verdict(&waited(3, 2_500_000_000, 0, Done), &[]);
+    assert_verdict(&waited(3, 1_500_000_000, 0, Done), &[Undivided, Deadline]);
+    assert_verdict(&waited(2, 9_000_000_000, 0, Done), &[Undivided, Deadline]);
+    assert_verdict(&waited(3, 9_000_000_000, 1, Done), &[Undivided, Deadline]);
+    let mut stuck = waited(3, 9_000_000_000, 0, EIO);
+    assert_verdict(&stuck, &[Undivided, Deadline]);
+    // Where all nodes can be reached, the history does not show the digestion that moves a queue.
+    stuck.faults[2..].iter_mut().for_each(|it| it.kind = FaultKind::FullDisk);
+    assert_verdict(&stuck, &[]);
 }
 
 #[test]

@@ -252,8 +252,8 @@ impl World {
         let Unanswered { call, since, .. } = unanswered;
         let waited = now.saturating_sub(since.max(kernel.stopped_until));
         let [from, to] = [now.saturating_sub(waited), now].map(|it| it.as_nanos() as u64);
-        let is_late =
-            waited > DEADLINE && Duration::from_nanos(self.history.counted(from, to)) > DEADLINE;
+        let counted = || Duration::from_nanos(self.history.counted(call.file.volume.0, from..to));
+        let is_late = waited > DEADLINE && counted() > DEADLINE;
         if is_late && !matches!(call.op, Op::Lock { wait: true, .. }) {
             let call = Request::Call(id, Box::new(call.clone())).to_string();
             self.failure.get_or_insert(Failure::Late { node, call, waited, at: now });

@@ -8,13 +8,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use emberfs_replication::{RoleName, VolumeStatus};
-use emberfs_types::{Epoch, NodeId, Placement, Position, VolumeId};
+use emberfs_types::{NodeId, Placement, Position, VolumeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::event_queue::Time;
 use crate::layout::{Domains, Layout};
-use crate::outages::Reach;
 use crate::phases::POLL_INTERVAL;
 use crate::scenario::{millis, pick};
 use crate::world::World;
@@ -107,10 +106,6 @@ impl World {
     pub fn live_through(&mut self, life: SeatsLife) -> Result<(), Failure> {
         let SeatsLife { absence, takes_domain, further, aims_at_fill_in, chunk_time } = life;
         self.run_until(self.now() + absence.at);
-        // A far primary has handed over by itself. That counts beside the next fault, as an ordered move does (J15b).
-        if self.map.placements.iter().any(|entry| entry.epoch > Epoch(1)) {
-            self.disturb(Reach::Routine, self.now());
-        }
         self.befall(absence);
         let (first, layout) = (self.last_victim, self.setup.layout);
         let is_absent =

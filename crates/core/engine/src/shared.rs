@@ -102,8 +102,9 @@ impl Shared {
         self.outputs.push_back(Output::Answer(id, answer));
     }
 
+    /// A time that has passed counts as now. Otherwise the next turn would seem late, and be taken for a pause.
     pub fn wake_at(&mut self, at: Instant) {
-        self.wake = self.wake.min(at);
+        self.wake = self.wake.min(at.max(self.now));
     }
 
     /// When to repeat what is done once in each `period`. Every wake looks at every volume, so they

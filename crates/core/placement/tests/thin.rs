@@ -194,7 +194,7 @@ fn the_only_spare_node_is_filled_in_even_while_the_other_replica_is_behind() {
     let mut primary = Primary::new(4, false);
     assert_eq!(primary.lend(B).node, NodeId(4));
     primary.copy.replicas[1].degraded = true;
-    assert!(matches!(primary.next_order(2 * GRACE), Some((_, Order::FillIn(V)))));
+    assert_eq!(primary.next_order(2 * GRACE), Some((GRACE - THIN_AFTER - 1, Order::FillIn(V))));
     primary.copy.replicas[1].degraded = false;
     assert_eq!(primary.next_order(1), Some((0, Order::FillIn(V))));
 }

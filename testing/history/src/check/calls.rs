@@ -22,7 +22,8 @@ impl Checker<'_> {
                 })
             };
             let may_wait = matches!(step.action, Action::Lock { wait: true, .. });
-            let is_late = end - start > DEADLINE && self.history.counted(*start, *end) > DEADLINE;
+            let is_late = end - start > DEADLINE
+                && self.history.counted(step.file.volume, *start..*end) > DEADLINE;
             if is_late && !may_wait && !was_stopped() {
                 self.violation(&[Rule::Deadline, Rule::Undivided], "a call takes over 5 s", &[op]);
             }

@@ -129,7 +129,7 @@ impl Route {
             }
             // A change whose process has exited is not kept, since no fence would stop it any more.
             (_, Err(Errno::ENOSPC)) if !pause.is_zero() && !sent.pending.is_abandoned(shared) => {
-                let until = (shared.now + pause).min(sent.pending.arrived + PACED_MAX);
+                let until = (shared.now + pause).min(sent.pending.counted_from() + PACED_MAX);
                 sent.pending.awaits_room = Some(until);
                 shared.wake_at(until);
                 return self.repeat(sent, writers, shared);

@@ -659,6 +659,22 @@ fn known_bug_a_thread_that_was_idle_through_a_takeover_has_its_own_deadline() {
     assert_eq!(answer, Err(Errno::ENOENT), "the call has failed early");
 }
 
+/// QS1. The `stat` has ended its system call, and the thread has read from the kernel's cache since.
+#[test]
+#[should_panic(expected = "the call is charged for the stat")]
+fn known_bug_a_lookup_a_second_after_a_takeover_has_its_own_deadline() {
+    let mut rig = Rig::new();
+    rig.task = emberfs_types::Task::Thread(1);
+    let dirs = directories(&mut rig, 1);
+    let began = rig.now();
+    rig.lose(|from, to, _| from == A || to == A);
+    rig.call_as(PageCacheRole::Uncached, dirs[0], Op::GetAttr).unwrap();
+    assert!(rig.now() - began > Duration::from_secs(2), "there was no takeover");
+    rig.run(Duration::from_secs(1));
+    let answer = delayed(&mut rig, dirs[0], lookup("absent"), 1500);
+    assert_eq!(answer, Err(Errno::ENOENT), "the call is charged for the stat");
+}
+
 /// The second has its least wait, and then waits for the reply to its cancellation, as the first did.
 #[test]
 fn two_queued_renames_whose_cancellations_are_lost_have_five_seconds_together() {

@@ -82,8 +82,17 @@ fn a_burst_on_slow_disks_is_slowed_and_fails_nothing() {
 
 #[test]
 fn large_writes_wait_their_turn_on_slow_disks_however_long_that_takes() {
-    let (rig, burst) = burst_on_slow_disks(32, MIB);
-    assert!(burst.failures() == 0 && burst.answers.len() > 25);
+    let (mut rig, mut burst) = burst_on_slow_disks(32, MIB);
+    assert!(burst.answers.len() > 25);
+    // Nobody is passed over: the writes that still wait need 8 s of these disks.
+    let waiting: Vec<_> = burst.writers.iter().filter_map(|it| it.1).collect();
+    let began = rig.now();
+    while waiting.iter().any(|&id| rig.answer(id).is_none()) {
+        assert!(rig.now() - began < Duration::from_secs(10), "a write is starved");
+        burst.step(&mut rig);
+    }
+    burst.step(&mut rig);
+    assert!(burst.answers.iter().all(Result::is_ok));
     for node in [A, B, C, D] {
         assert_eq!(rig.status(node).counters.fences, 0);
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{CallId, Errno, Op, Write};
+use emberfs_types::{CallId, Errno, Op, Reply, Write};
 
 use crate::rig::{A, B, C, D, Open, Rig};
 
@@ -126,4 +126,94 @@ fn digestion_excuses_no_wait_for_a_journal_that_hangs() {
     let calls: Vec<_> = (1000..1200).map(begin).collect();
     rig.run(5 * SECOND);
     assert_eq!(unanswered(&rig, &calls), 0);
+}
+
+/// So many large writes from another node, which take turns on its link.
+fn crowd_the_link(rig: &mut Rig, open: Open) -> Vec<CallId> {
+    (2000..2040).map(|pid| rig.begin(Open { pid, ..open }, append(1 << 20, true))).collect()
+}
+
+#[test]
+fn calls_that_fail_excuse_nobody_who_waits_for_the_link() {
+    let mut rig = Rig::new();
+    let open = rig.create(D);
+    rig.digests = false;
+    flood(&mut rig, 120);
+    rig.run(10 * SECOND);
+    let calls = crowd_the_link(&mut rig, open);
+    rig.run(5 * SECOND);
+    assert_eq!(unanswered(&rig, &calls), 0);
+}
+
+#[test]
+fn nobody_waits_for_the_link_to_a_primary_that_cannot_commit() {
+    let mut rig = Rig::with_journal(128 << 20);
+    let open = rig.create(D);
+    rig.hung = vec![A, B, C];
+    let calls = crowd_the_link(&mut rig, open);
+    rig.run(5 * SECOND);
+    assert_eq!(unanswered(&rig, &calls), 0);
+}
+
+/// The holder's writes have returned, and queue for longer than its lease would last.
+#[test]
+fn a_recall_waits_for_a_holder_whose_writes_are_queued() {
+    for is_digestion_behind in [false, true] {
+        let mut rig = Rig::new();
+        let leased = rig.create(D);
+        for _ in 0..4 {
+            rig.call(leased, append(1, false)).unwrap();
+            rig.call(leased, Op::Sync).unwrap();
+        }
+        let reader = Open { node: B, ..rig.create(B) };
+        if is_digestion_behind {
+            rig.digest_per_byte = Duration::from_micros(1);
+        } else {
+            rig.flush_per_byte = Duration::from_nanos(1600);
+        }
+        let mut calls = flood(&mut rig, if is_digestion_behind { 250 } else { 120 });
+        rig.run(SECOND / 2);
+        for _ in 0..8 {
+            let id = rig.begin(leased, append(60_000, false));
+            assert!(rig.answer(id).is_some(), "the write has no lease");
+        }
+        let stat = rig.begin(Open { file: leased.file, ..reader }, Op::GetAttr);
+        calls.extend([stat, rig.begin(leased, Op::Sync)]);
+        expect_success_after_a_long_wait(&mut rig, &calls);
+        let size = 4 + 8 * 60_000;
+        assert!(matches!(rig.answer(stat), Some(Ok(Reply::Found(_, it))) if it.size == size));
+    }
+}
+
+/// A pause is left out of every call's wait, even of one for a node that is dead.
+#[test]
+fn pacing_a_call_that_has_queued_for_long_is_not_taken_for_a_pause() {
+    let mut rig = Rig::new();
+    let open = rig.create(A);
+    rig.digest_per_byte = Duration::from_micros(1);
+    let begin = |pid| rig.begin(Open { pid, ..open }, append(60_000, true));
+    let calls: Vec<_> = (1000..1020).cycle().take(250).map(begin).collect();
+    rig.overslept = Duration::ZERO;
+    expect_success_after_a_long_wait(&mut rig, &calls);
+    assert_eq!(rig.overslept, Duration::ZERO);
+}
+
+/// QS2. These disks take seconds for a digest, and the time since the last one counts.
+#[test]
+#[should_panic(expected = "the takeover has failed a call")]
+fn known_bug_calls_in_a_queue_that_moves_in_long_steps_have_time_for_a_takeover() {
+    for millis in (6000..8000).step_by(250) {
+        let mut rig = Rig::new();
+        let open = rig.create(D);
+        rig.digest_per_byte = Duration::from_micros(4);
+        let begin = |pid| rig.begin(Open { pid, ..open }, append(60_000, true));
+        let calls: Vec<_> = (1000..1250).map(begin).collect();
+        let has_failed = |rig: &Rig| calls.iter().any(|&it| matches!(rig.answer(it), Some(Err(_))));
+        rig.run(Duration::from_millis(millis));
+        assert!(!has_failed(&rig) && unanswered(&rig, &calls) > 0);
+        rig.digest_per_byte = Duration::ZERO;
+        rig.lose(|from, to, _| from == A || to == A);
+        rig.run(5 * SECOND);
+        assert!(!has_failed(&rig), "the takeover has failed a call");
+    }
 }

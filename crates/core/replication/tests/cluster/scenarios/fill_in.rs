@@ -7,7 +7,7 @@ use emberfs_types::{Event, Index, InodeId, LEASE_TERM, SpaceLevel, StoreEvent, V
 
 use super::thin::{is_erased, replace, with_thin_copy, with_thin_copy_at};
 use super::{V, expect_identical_copies, status};
-use crate::world::{A, B, C, D, FOUNDERS, World, ms};
+use crate::world::{A, B, C, D, E, FOUNDERS, World, ms};
 
 /// Repeats the order, as a planner does, until the seat is a full one. Returns whether that was within `limit`.
 fn fill_in(world: &mut World, limit: Duration) -> bool {
@@ -51,6 +51,17 @@ fn writes_go_on_and_the_fill_in_ends_if_either_full_copy_dies_meanwhile() {
             assert!(at < std::mem::replace(&mut previous, at) + limit, "a stall before {at:?}");
         }
     }
+}
+
+#[test]
+fn no_second_seat_is_lent_during_a_fill_in() {
+    let mut world = amid_fill_in();
+    world.node(D).job_time = ms(60_000);
+    for _ in 0..50 {
+        world.act(A, |core, now| core.lend_seat(now, V, C, E, None));
+        assert!(!fill_in(&mut world, ms(200)));
+    }
+    assert_eq!(world.map[&V].copies, [A, D, C]);
 }
 
 #[test]

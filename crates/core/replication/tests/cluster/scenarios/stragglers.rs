@@ -131,7 +131,7 @@ fn a_volume_whose_load_slows_every_primary_moves_once_and_then_seldom() {
         world.map[&V].epoch.0 - before.0
     };
     assert_eq!(moves_in(5 * MINUTE), 1);
-    moves_in(11 * MINUTE);
+    assert!(moves_in(11 * MINUTE) <= 3);
     assert!(moves_in(15 * MINUTE) <= 3);
 }
 

@@ -670,7 +670,7 @@ fn every_commit_waits_for_the_other_site_however_far_it_is() {
     for distance in [25, 50, 100, 200].map(ms) {
         let mut world = with_neighbours();
         world.distances.insert(A, distance);
-        expect_primary(&mut world, &[C], ms(20_000));
+        expect_primary(&mut world, &[C], ms(10_000));
         world.confirmations.clear();
         assert!(longest_stall(&mut world, ms(20_000)) < 2 * distance + ms(15));
         let quickest = world.confirmations.iter().map(|&(_, took)| took).min().unwrap();
