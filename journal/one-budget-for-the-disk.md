@@ -62,3 +62,8 @@ So it takes ten million extents to be noticed, and we left it.
 We had expected the fixed cost of 2,000 small digests a second to dominate, and meant to digest less often. A profile of the digest thread shows nothing of the kind.
 It used 0.085 cores for 18 MB/s, and no function had over 6%: allocation, copying, checksums, the memtable and the page cache come first.
 Flushes, compactions and checkpoints added 0.014 cores and 1.7 MB/s, on a young store. So the interval stays at 50 ms.
+
+## An independent check
+
+Cases LM3, LM4 and RD5 passed. So did LM4's load on 300 volumes with a journal of 64 MB, where the longest call took 4.2 s, and messages of one byte on disks that digest 2 MiB/s.
+When all three disks lost their last byte under 16 writers with the library, those got only `ENOSPC`, and nobody was fenced. Each was a single run. A reading of the two queues found no job that passes one that it must follow.
