@@ -224,6 +224,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [The sixteenth check: release 0.6, on one machine and on 48](checks/promise-check-16.md)
 - [The seventeenth check: the start of release 0.7](checks/promise-check-17.md)
 - [Release 0.6 on 24 separate machines](checks/24-machines.md)
+- [The fleet, after the work on speed](checks/fleet-after-batching.md)
 - [Failed changes, the end of a watch, and the library's own close](checks/failed-changes-and-ended-watches.md)
 - [An attack on backups, the trash, and the upgrade from release 0.3](checks/backups-trash-and-upgrade.md)
 - [An attack on fsync, locks, the mount and descriptors](checks/calls-after-release-0.3.md)
