@@ -954,6 +954,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [CR7 and FL2. A straggler got volumes back at once, and load kept primaries moving](bugs/cr7-probation-in-one-shard.md)
 - [FL1. Overload gave `EIO`](bugs/fl1-overload-gave-eio.md)
 - [QS3. A call's long wait was taken for a pause of the daemon](bugs/qs3-a-long-wait-is-taken-for-a-pause.md)
+- [SX7. In a burst, large writes waited for a link that was idle](bugs/sx7-large-writes-wait-for-an-idle-link.md)
 - [LM6 and OT6. Many volumes together flooded a link](bugs/lm6-ot6-volumes-flood-a-link.md)
 - [RD2 and RD3. Between distant sites, a stop or a takeover failed calls](bugs/rd2-rd3-distant-sites.md)
 - [NW3. A silent name server made etcd seem down](bugs/nw3-silent-name-server.md)

@@ -91,7 +91,7 @@ A cell of three has the median server, the 90th percentile and the last. The lim
 | in a guest | 0.46, 0.55, 0.54 | 0.62, 0.62, 0.59 |
 | the bare mount's p99 | 12, 6.1, 6.5 | 5.9, 5.6, 5.9 |
 
-**So the tail is worse there** (SX7). Each run has a second with waits of about 100 ms. The stand-in, whose peers have no disk, does not show it. The first version, 2b13ec6, was not run again.
+**So the tail was worse there.** That was [SX7](../bugs/sx7-large-writes-wait-for-an-idle-link.md), which is fixed. Every figure on this page is from before that fix. The first version, 2b13ec6, was not run again.
 
 ## What stands in the way
 

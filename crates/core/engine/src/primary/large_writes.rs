@@ -42,6 +42,9 @@ const INTERVAL: Duration = Duration::from_secs(2);
 /// the call's deadline, and that would fence its process.
 const QUEUED_MAX: Duration = Duration::from_secs(3);
 
+/// How often a write that waits for a link asks again. Its place holds up those behind it meanwhile.
+const LINK_POLL: Duration = Duration::from_millis(1);
+
 pub(crate) fn is_large_write(op: &Op) -> bool {
     matches!(op, Op::Write(write) if write.data.len() >= LARGE_WRITE)
 }
@@ -83,7 +86,16 @@ impl Primary {
             && (self.parked.has_large_write_queued()
                 || !self.takes_large_writes(env)
                 || self.awaits_turn(env)
-                || !env.replicator.has_link_for_large_write(self.volume))
+                || !self.has_link(env))
+    }
+
+    /// Other volumes' acknowledgements free the link, and this one hears nothing of them. So it asks again soon.
+    fn has_link<J: Journal, S>(&self, env: &mut Env<'_, J, S>) -> bool {
+        let has_link = env.replicator.has_link_for_large_write(self.volume);
+        if !has_link {
+            env.shared.wake_at(env.shared.now + LINK_POLL);
+        }
+        has_link
     }
 
     pub(super) fn has_waited_too_long<J: Journal, S>(

@@ -209,3 +209,34 @@ fn only_a_write_that_holds_no_lock_in_the_kernel_pauses_for_over_a_second() {
     while time(PageCacheRole::Bypassed) < Duration::from_millis(1200) {}
     assert!(time(PageCacheRole::Uncached) < Duration::from_millis(1100));
 }
+
+#[test]
+fn a_large_write_enters_as_soon_as_other_volumes_have_left_the_link() {
+    let mut rig = Rig::new();
+    let open = rig.create(A);
+    for millis in 20..30 {
+        let others = [B, C].map(|replica| rig.fill_link(A, replica));
+        let data = vec![1; MIB / 4].into();
+        let write = Write { offset: Some(0), data, sync: false, drop_setid: false };
+        let call = rig.begin(open, Op::Write(write));
+        rig.run(Duration::from_millis(millis));
+        assert_eq!(rig.answer(call), None);
+        drop(others);
+        rig.run(Duration::from_millis(2));
+        assert!(matches!(rig.answer(call), Some(Ok(_))), "it waits for a tick");
+        rig.run(Duration::from_millis(500));
+    }
+}
+
+#[test]
+fn a_large_write_whose_fragments_arrive_at_once_keeps_no_place_in_the_queue_for_the_link() {
+    let mut rig = Rig::new();
+    let open = rig.create(A);
+    let data = vec![1; MIB / 4].into();
+    let write = Op::Write(Write { offset: Some(0), data, sync: false, drop_setid: false });
+    rig.send_ahead(open, &write, 1);
+    rig.run(Duration::from_millis(20));
+    for replica in [B, C] {
+        assert_eq!(rig.claim_link(A, replica).ask(rig.now(), 1), emberfs_replication::WINDOW);
+    }
+}

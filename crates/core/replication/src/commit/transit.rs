@@ -21,11 +21,15 @@ pub(crate) struct Lack {
 
 /// One volume's part in the link to one replica.
 #[derive(Default)]
-pub(crate) struct Transit(Option<Claim>);
+pub(crate) struct Transit {
+    claim: Option<Claim>,
+    /// Whether its place in the queue is for a large write that has yet to enter the stream.
+    is_for_parked_write: bool,
+}
 
 impl Transit {
     fn ask(&mut self, cx: &Cx<'_>, node: NodeId, lack: Lack, wanted: u64) -> u64 {
-        let claim = self.0.get_or_insert_with(|| cx.totals.claim(node, Share::Records));
+        let claim = self.claim.get_or_insert_with(|| cx.totals.claim(node, Share::Records));
         claim.set(cx.now, lack.in_flight);
         claim.ask(cx.now, wanted)
     }
@@ -36,17 +40,21 @@ impl Transit {
             return true;
         }
         let has_turn = self.ask(cx, node, lack, lack.unsent.min(2 * BATCH)) > 0;
-        self.0.iter_mut().filter(|_| has_turn).for_each(Claim::leave);
+        self.claim.iter_mut().filter(|_| has_turn).for_each(Claim::leave);
         has_turn
     }
 
     /// Notes what is on its way after a round of sending. Returns when to try again, if that has had to stop.
     pub fn settle(&mut self, now: Instant, lack: impl FnOnce() -> Lack) -> Instant {
-        let Some(claim) = &mut self.0 else { return Instant::NEVER };
+        let Some(claim) = &mut self.claim else { return Instant::NEVER };
         let lack = lack();
+        // On a quick link a write's fragments are little, and arrive without having used its place.
+        if !self.is_for_parked_write && lack.in_flight + lack.unsent == 0 {
+            claim.leave();
+        }
         claim.set(now, if lack.in_flight > LITTLE { lack.in_flight } else { 0 });
         let retry_at = Some(claim.retry_at()).filter(|&at| lack.unsent > 0 && now < at);
-        self.0.take_if(|it| it.is_idle(now));
+        self.claim.take_if(|it| it.is_idle(now));
         retry_at.unwrap_or(Instant::NEVER)
     }
 }
@@ -65,6 +73,8 @@ impl<J: Journal> Replicator<J> {
                 has_link = has_link.max(Some(room > lack.unsent));
             }
         }
-        has_link.unwrap_or(true)
+        let has_link = has_link.unwrap_or(true);
+        leading.peers.iter_mut().for_each(|it| it.transit.is_for_parked_write = !has_link);
+        has_link
     }
 }
